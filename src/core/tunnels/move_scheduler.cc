@@ -68,6 +68,12 @@ void MoveScheduler::finish_move(SetupResult result) {
   const SetupPolicy& policy = move.get_policy();
   if (move.kind == SetupKind::kDrainMove) {
     drain_mover_.handle_move_ended(move);
+    // The review that started the move in this slice still holds. Another would wait for the next slice, so
+    // every retry of a tunnel that cannot leave its drain would show as pending work.
+    if (!move.lsp && move.started == get_now() && tunnel.move_requests.empty() &&
+        tunnel.reoptimization_time > get_now()) {
+      return;
+    }
   } else if (move.kind == SetupKind::kCongestionMove && move.lsp) {
     tunnel.congestion_move_times = {tunnel.congestion_move_times.back(), get_now()};
     tunnel.congestion_move_penalty.add_event(get_now());

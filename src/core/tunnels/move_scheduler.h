@@ -33,7 +33,7 @@ class MoveScheduler : HeadEndPart {
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool has_pending_work() const {
-    return !reviews_.due.empty() || !reviews_.deferred.empty() || reoptimizer_.is_in_pass();
+    return !reviews_.due.empty() || !reviews_.deferred.empty() || reoptimizer_.has_pending_work();
   }
   void fill_status(StatusView& status) const { reoptimizer_.fill_status(status); }
 

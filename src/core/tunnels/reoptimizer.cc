@@ -22,8 +22,9 @@ constexpr Duration kMinPenaltyRetryInterval = DecayingPenalty::kHalfLife / 5;
 void Reoptimizer::handle_graph_changes(const GraphChanges& changes) {
   if (changes.has_external_trigger()) {
     // An operator expects the moves that follow an undrain, a reconfiguration or a lower load.
-    schedule_pass(/*is_cancellable=*/!changes.has_cleared_drain && !changes.has_attribute_change &&
-                  changes.relieved_edges.empty());
+    const bool is_cancellable =
+        !changes.has_cleared_drain && !changes.has_attribute_change && changes.relieved_edges.empty();
+    extend_pass(is_cancellable, /*is_penalty_end=*/is_cancellable && changes.gained_edges.empty());
   }
   if (!changes.gained_edges.empty() && is_in_pass()) {
     hold_down_.hold_moves(first_trigger_time_);
@@ -34,7 +35,8 @@ void Reoptimizer::handle_graph_changes(const GraphChanges& changes) {
 }
 
 // A trigger during a pass extends it by one full cycle from where it stands.
-void Reoptimizer::schedule_pass(bool is_cancellable) {
+void Reoptimizer::extend_pass(bool is_cancellable, bool is_penalty_end) {
+  is_pass_after_penalty_ = is_penalty_end && (is_pass_after_penalty_ || unvisited_count_ == 0);
   is_pass_cancellable_ = is_cancellable && (is_pass_cancellable_ || unvisited_count_ == 0);
   last_trigger_time_ = get_now();
   if (unvisited_count_ == 0 && !table_.get_all().empty()) {
@@ -45,10 +47,15 @@ void Reoptimizer::schedule_pass(bool is_cancellable) {
   unvisited_count_ = table_.get_all().size();
 }
 
+bool Reoptimizer::has_pending_work() const {
+  return is_in_pass() &&
+         (!is_pass_after_penalty_ || last_trigger_time_ + kMaxReoptimizationDelay < get_now());
+}
+
 void Reoptimizer::run_due_work() {
   if (penalty_retry_time_ <= get_now()) {
     penalty_retry_time_ = kNever;
-    schedule_pass();
+    extend_pass(/*is_cancellable=*/false, /*is_penalty_end=*/true);
   }
   if (get_next_deadline() <= get_now()) {
     continue_pass();

@@ -14,21 +14,25 @@ class Reoptimizer : HeadEndPart {
       : HeadEndPart(part), setups_(setups), reviews_(reviews), hold_down_(hold_down), selector_(selector) {}
 
   void handle_graph_changes(const GraphChanges& changes);
-  // A sustained overload cancels a pass only if `is_cancellable` was true for all of its triggers.
-  void schedule_pass(bool is_cancellable = false);
+  void schedule_pass() { extend_pass(/*is_cancellable=*/false, /*is_penalty_end=*/false); }
   // For an idle `tunnel` whose reoptimization_time has come.
   void start_move(Tunnel& tunnel);
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const {
     return std::min(is_in_pass() ? next_step_time_ : kNever, penalty_retry_time_);
   }
-  [[nodiscard]] bool is_in_pass() const { return unvisited_count_ > 0; }
+  // A pass that only the end of a penalty has started belongs to the wait for that timer, which can end at
+  // any time in a quiet network. It counts once it is overdue. The moves that it starts always count.
+  [[nodiscard]] bool has_pending_work() const;
   void fill_status(StatusView& status) const {
     status.counters["reoptimizations_scheduled"] = scheduled_visit_count_;
     status.counters["reoptimizations_started"] = scheduled_visit_count_ - unvisited_count_;
   }
 
  private:
+  [[nodiscard]] bool is_in_pass() const { return unvisited_count_ > 0; }
+  // A sustained overload cancels a pass only if `is_cancellable` was true for all of its triggers.
+  void extend_pass(bool is_cancellable, bool is_penalty_end);
   void continue_pass();
 
   SetupQueue& setups_;
@@ -38,6 +42,7 @@ class Reoptimizer : HeadEndPart {
   std::size_t unvisited_count_ = 0;          // The tunnels that the pass has yet to visit.
   std::uint64_t scheduled_visit_count_ = 0;  // Of all passes so far.
   bool is_pass_cancellable_ = false;
+  bool is_pass_after_penalty_ = false;  // All of its triggers were ends of a link's or a tunnel's penalty.
   TunnelId last_visited_{};
   TimePoint first_trigger_time_;  // Of the pass.
   TimePoint last_trigger_time_;

@@ -1,8 +1,8 @@
-"""The audit of a quiet network flags a reoptimization pass that a timer has just started (simulator).
+"""The audit of a quiet network flags a retry that a timer has just started (simulator).
 
 Expected: the seed breaks no promise. CONTROL=1 explores the next seed, which lacks the trigger.
 """
 from exploration_support import explore_seed
 from map_support import exit_with_verdict
 
-exit_with_verdict(lambda: explore_seed(6023078, "has pending work"))
+exit_with_verdict(lambda: explore_seed(9148985, "has pending work"))

@@ -48,6 +48,32 @@ TEST_F(Damping, TunnelReturnsToALinkAfterOneFailureButNotSoonAfterTwo) {
   EXPECT_EQ(get_path("a/t"), short_path);
 }
 
+TEST_F(Damping, EndOfALinkPenaltyIsNoPendingWorkWithoutAShorterPath) {
+  flap_link("cd", 2);
+  wait_for_convergence();
+  ASSERT_TRUE(get_link("cd").is_unstable);
+  const std::uint64_t visit_count = get_status("a").counters["reoptimizations_started"];
+
+  for (Duration elapsed{}; elapsed < 4min; elapsed += 200ms) {
+    run_for(200ms);
+    ASSERT_FALSE(get_status("a").has_pending_work);
+  }
+  EXPECT_GT(get_status("a").counters["reoptimizations_started"], visit_count);
+}
+
+TEST_F(Damping, PassAfterARepairIsPendingWork) {
+  cut_link("cd");
+  run_for(1s);
+  const std::uint64_t visit_count = get_status("a").counters["reoptimizations_scheduled"];
+  repair_link("cd");
+  for (int poll_count = 0; get_status("a").counters["reoptimizations_scheduled"] == visit_count;
+       ++poll_count) {
+    ASSERT_LT(poll_count, 100);
+    run_for(50ms);
+  }
+  EXPECT_TRUE(get_status("a").has_pending_moves);
+}
+
 TEST_F(Damping, RestorationUsesUnstableLink) {
   flap_link("bd", 3);
   ASSERT_EQ(get_path("a/t"), long_path);

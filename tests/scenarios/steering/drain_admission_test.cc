@@ -41,6 +41,24 @@ TEST_F(DrainAdmission, OwnerRefusesAMoveOffAnotherDrain) {
   EXPECT_EQ(get_path("a/video"), LinkNames{"ad"});
 }
 
+TEST_F(DrainAdmission, RetryOfATunnelWithoutAnotherPathIsNoPendingWork) {
+  start_network({{"ab"}});
+  add_tunnel("a/video", {.tail_end = "b", .bandwidth_mbps = 100});
+  set_drain({DrainKind::kLink, "ab"}, true);
+  wait_for_convergence();
+
+  // The head-end retries every 2 s, so the polls cover one retry.
+  int pending_count = 0;
+  for (Duration delay{}; delay < 2100ms; delay += 20us) {
+    get_simulator().fetch_status("a", [&](const QueryResult<StatusView>& status) {
+      pending_count += status.value().has_pending_work ? 1 : 0;
+    });
+    run_for(20us);
+  }
+  run_for(100ms);
+  EXPECT_EQ(pending_count, 0);
+}
+
 TEST_F(DrainAdmission, KnownDrainOfARouterWaivesNoDrainOfItsLink) {
   start_network({{"ax"}, {"xd"}, {.name = "ac", .delay = 150ms}, {"cx"}});
   add_tunnel("a/video", {.tail_end = "d", .bandwidth_mbps = 100, .priority = 0});
