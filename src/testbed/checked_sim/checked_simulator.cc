@@ -13,6 +13,9 @@ namespace {
 
 // For the adjacencies, the first records and both rounds of catch-up.
 constexpr Duration kStartupTime = std::chrono::seconds(2);
+// For the setup of a move's new LSP, or the teardown of its old one, including the forwarders' delays.
+constexpr Duration kMoveSettlingTime = std::chrono::seconds(4);
+constexpr int kMaxForwardingAuditCount = 3;
 
 }  // namespace
 
@@ -150,12 +153,32 @@ void CheckedSimulator::check_convergence() {
                                  }},
                                 verify::make_audit_options(graph_, simulator_.get_faults()), log_);
   if (switches_) {
-    switches_->audit_tables();
+    check_forwarding_tables();
   }
   for (const TopologyRouter& router : get_topology().routers) {
     submit_listing(router.name);
   }
   run_for(std::chrono::milliseconds(100));
+}
+
+// Congestion relief retries on a timer, so it can move a tunnel in a settled network. An audit that overlaps
+// such a move compares states of different times, and is repeated. No other change causes a repetition.
+void CheckedSimulator::check_forwarding_tables() {
+  std::vector<std::string> mismatches;
+  for (int audit_count = 0; audit_count < kMaxForwardingAuditCount; ++audit_count) {
+    const UnixTime start = simulator_.get_time();
+    mismatches = switches_.value().audit_tables();
+    if (mismatches.empty()) {
+      return;
+    }
+    run_for(kMoveSettlingTime);
+    if (last_congestion_move_time_ + kMoveSettlingTime < start) {
+      break;
+    }
+  }
+  for (std::string& message : mismatches) {
+    add_violation(verify::kForwarding, std::move(message));
+  }
 }
 
 void CheckedSimulator::check_startup() {
@@ -209,6 +232,10 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
       !checker_.get_requests().get_diverse_pairs().empty() &&
       std::exchange(last_listing_times_[router], simulator_.get_time()) != simulator_.get_time()) {
     submit_listing(router);
+  }
+  if (const auto* tunnel = std::get_if<TunnelEvent>(&event);
+      tunnel != nullptr && tunnel->cause == ChangeCause::kCongestion) {
+    last_congestion_move_time_ = simulator_.get_time();
   }
   if (const auto* forwarding = std::get_if<ForwardingEvent>(&event); forwarding != nullptr && switches_) {
     switches_->handle_event(router, *forwarding);

@@ -47,6 +47,8 @@ class CheckedSimulator {
   [[nodiscard]] const Topology& get_topology() const { return simulator_.get_topology(); }
   [[nodiscard]] const verify::Exemptions& get_exemptions() const { return checker_.get_exemptions(); }
   [[nodiscard]] const verify::NetworkMirror& get_mirror() const { return checker_.get_mirror(); }
+  // Requires attach_forwarders. Reports the mismatches of SimulatedSwitches::audit_tables as violations.
+  void check_forwarding_tables();
   // Requires attach_forwarders.
   [[nodiscard]] const SimulatedSwitches& get_switches() const { return switches_.value(); }
   // For queries. The checks would not know of a fault that is injected there.
@@ -77,6 +79,7 @@ class CheckedSimulator {
   std::vector<Violation> violations_;
 
   std::map<std::string, UnixTime> last_listing_times_;  // The events of one slice share a listing.
+  UnixTime last_congestion_move_time_;
   std::uint64_t last_call_number_ = 0;
   std::size_t open_call_count_ = 0;
 };

@@ -151,15 +151,16 @@ std::optional<std::vector<std::string>> SimulatedSwitches::follow_labels(const T
   return std::nullopt;
 }
 
-void SimulatedSwitches::audit_tables() {
+std::vector<std::string> SimulatedSwitches::audit_tables() {
+  std::vector<std::string> mismatches;
   std::size_t entry_count = 0;
   std::size_t expected_count = 0;
   for (const auto& [router, state] : switches_) {
     if (!is_running(router)) {
       continue;
     }
-    audit_mirror(router);
-    audit_tunnels(router);
+    audit_mirror(router, mismatches);
+    audit_tunnels(router, mismatches);
     for (const auto& [key, entry] : state.entries) {
       const auto links = key.first == 0 ? follow_labels(entry.tunnel) : std::nullopt;
       expected_count += links ? links->size() + 1 : 0;
@@ -167,12 +168,13 @@ void SimulatedSwitches::audit_tables() {
     }
   }
   if (entry_count != expected_count) {
-    handle_violation_(fmt::format("the forwarding tables have {} entries, but the tunnels' labels pass {}",
-                                  entry_count, expected_count));
+    mismatches.push_back(fmt::format("the forwarding tables have {} entries, but the tunnels' labels pass {}",
+                                     entry_count, expected_count));
   }
+  return mismatches;
 }
 
-void SimulatedSwitches::audit_mirror(const std::string& router) {
+void SimulatedSwitches::audit_mirror(const std::string& router, std::vector<std::string>& mismatches) {
   std::optional<ForwardingView> table;
   simulator_.post_input(router, [&](Router& core) { table = core.get_forwarding_table(); });
   run_until_done(simulator_, [&] { return table.has_value(); });
@@ -184,24 +186,24 @@ void SimulatedSwitches::audit_mirror(const std::string& router) {
   };
   if (!std::ranges::all_of(table->entries, is_mirrored) ||
       table->entries.size() != state.entries.size() - state.linger_ends.size()) {
-    handle_violation_(fmt::format("the events of {} do not add up to its forwarding table", router));
+    mismatches.push_back(fmt::format("the events of {} do not add up to its forwarding table", router));
   }
 }
 
-void SimulatedSwitches::audit_tunnels(const std::string& router) {
+void SimulatedSwitches::audit_tunnels(const std::string& router, std::vector<std::string>& mismatches) {
   const auto tunnels = query_routers(simulator_, &RouterAccess::fetch_tunnels, {&router, 1}).front();
   const auto& entries = switches_.at(router).entries;
   for (const TunnelView& tunnel : tunnels.value_or(std::vector<TunnelView>())) {
     const auto links = follow_labels({router, tunnel.name});
     if (tunnel.is_up && links != tunnel.path) {
-      handle_violation_(fmt::format("{}/{} has the path [{}], but its labels lead over [{}]", router,
-                                    tunnel.name, fmt::join(tunnel.path, " "),
-                                    fmt::join(links.value_or(std::vector<std::string>()), " ")));
+      mismatches.push_back(fmt::format("{}/{} has the path [{}], but its labels lead over [{}]", router,
+                                       tunnel.name, fmt::join(tunnel.path, " "),
+                                       fmt::join(links.value_or(std::vector<std::string>()), " ")));
     }
     const auto entry = entries.find({0, {router, tunnel.name}});
     if (entry == entries.end() ? !tunnel.spec.prefixes.empty()
                                : entry->second.prefixes != tunnel.spec.prefixes) {
-      handle_violation_(fmt::format("the switch of {} lacks the prefixes of {}", router, tunnel.name));
+      mismatches.push_back(fmt::format("the switch of {} lacks the prefixes of {}", router, tunnel.name));
     }
   }
 }

@@ -20,8 +20,9 @@ class SimulatedSwitches {
   // Returns the links over which a packet of `tunnel` reaches its pop entry now, or nullopt if it is dropped.
   [[nodiscard]] std::optional<std::vector<std::string>> follow_labels(const TunnelName& tunnel) const;
   // Requires a settled network. Each up tunnel's labels must follow its path, each switch must equal its
-  // router's table, and each entry must belong to such a path.
-  void audit_tables();
+  // router's table, and each entry must belong to such a path. Returns a message for each mismatch. The
+  // queries take time, so a concurrent move also causes mismatches.
+  [[nodiscard]] std::vector<std::string> audit_tables();
 
  private:
   using EntryKey = std::pair<Label, TunnelName>;
@@ -45,8 +46,8 @@ class SimulatedSwitches {
   void set_entry(const std::string& router, const ForwardingEntry& entry);
   void erase_entry(const std::string& router, const EntryKey& key);
   void check_owner(const RouterLabel& label);
-  void audit_mirror(const std::string& router);
-  void audit_tunnels(const std::string& router);
+  void audit_mirror(const std::string& router, std::vector<std::string>& mismatches);
+  void audit_tunnels(const std::string& router, std::vector<std::string>& mismatches);
 
   Simulator& simulator_;
   ViolationHandler handle_violation_;

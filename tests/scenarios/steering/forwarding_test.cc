@@ -39,6 +39,18 @@ class Forwarding : public Scenario {
     return table->entries;
   }
 
+  // Returns once d has the pop entries of both the old and the new LSP of a/video.
+  void start_congestion_move() {
+    add_tunnel("a/video", video);
+    wait_for_convergence();
+    set_load("bd", 950);
+    const UnixTime deadline = get_simulator().get_time() + 10s;
+    while (get_entries("d").size() < 2) {
+      ASSERT_LT(get_simulator().get_time(), deadline);
+      run_for(10ms);
+    }
+  }
+
   const TunnelSpec video{.tail_end = "d", .bandwidth_mbps = 100, .prefixes = {"192.0.2.0/24"}};
 };
 
@@ -99,6 +111,34 @@ TEST_F(Forwarding, ResizeAndDrainDropNoPacketAlthoughSwitchesLag) {
   submit_command("b", SetDrain{{DrainKind::kRouter, "b"}, true});
   EXPECT_EQ(count_dropped_packets(3s), 0);
   EXPECT_THAT(follow_labels("video"), Optional(ElementsAre("ac", "cd")));
+}
+
+TEST_F(Forwarding, AuditDuringACongestionMoveReportsNoViolation) {
+  start_diamond({20ms, 80ms, 80ms, 150ms});
+  start_congestion_move();
+  get_network().check_forwarding_tables();
+  EXPECT_THAT(get_network().get_violations(), IsEmpty());
+  EXPECT_THAT(follow_labels("video"), Optional(ElementsAre("ac", "cd")));
+}
+
+TEST_F(Forwarding, AuditDuringACongestionMoveReportsAStaleEntry) {
+  start_diamond({20ms, 80ms, 80ms, 150ms});
+  get_network().set_output_hook([](const std::string& router, Output& output) {
+    for (Event& event : output.events) {
+      if (auto* change = std::get_if<ForwardingEvent>(&event); change != nullptr && router == "b") {
+        change->is_removed = false;
+      }
+    }
+  });
+  start_congestion_move();
+  get_network().check_forwarding_tables();
+  EXPECT_THAT(
+      get_network().get_violations(),
+      ElementsAre(
+          testing::Field(&Violation::message, "the events of b do not add up to its forwarding table"),
+          testing::Field(&Violation::message,
+                         "the forwarding tables have 4 entries, but the tunnels' labels pass 3")));
+  allow_violations("forwarding table");
 }
 
 TEST_F(Forwarding, SlowForwarderDelaysOnlyOneSetup) {
