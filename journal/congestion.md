@@ -122,3 +122,8 @@ free, for as long as the feed repeated one value. A feed with 1 Mbit/s of noise 
 
 Moves still stop: each lowers the total excess, and nothing in a retry raises it. A retry counts as noise, so a tunnel moves at most twice in 5 minutes. It has no repeat
 after 1.5 s, since the next retry covers a stale TED. The cost is one request and one search in 20 s for each tunnel on a link that cannot be relieved.
+
+The timer alone broke P4 in 12 of 77,213 seeds: the last change freed a path, or put a tunnel on a loaded link, and the move came 10 to 14 s later, during the audit.
+So one more retry follows 2 s after the last rise of the link's excess by a reservation, or the last bandwidth increase in the TED. Each such change postpones it,
+so continuous churn adds no round; the worst case is changes just over 2 s apart. All 12 seeds pass with it. A shorter period was rejected untried, because it costs
+searches in a quiet network too. The 20 s timer stays for churn, and for changes that the owner cannot see, such as a relaxed constraint.

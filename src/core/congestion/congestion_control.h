@@ -22,6 +22,8 @@ class CongestionControl {
 
   // For each link of Ledger::take_changed_links().
   void handle_link_changed(LinkId link) { relief_.handle_link_changed(link); }
+  // For GraphChanges::has_bandwidth_increase.
+  void handle_bandwidth_increase() { relief_.handle_bandwidth_increase(); }
   void handle_move_declined(LinkId link, TunnelId tunnel);
   // For an external event that may have made room elsewhere: a repair, an undrain, a large load drop or an
   // operator's request. It must also follow each Ledger::configure.

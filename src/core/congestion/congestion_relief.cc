@@ -10,6 +10,9 @@ namespace {
 // The time between the rounds of a link that stays congested. With the lag of a head-end's TED and the
 // duration of a round, a tunnel moves within 30 s after another path has become free.
 constexpr Duration kRetryInterval = std::chrono::seconds(20);
+// After the last reservation change that may allow a move. Longer than the lag of a head-end's TED, and short
+// enough for the moves to end within the 10 s of promise P4.
+constexpr Duration kEarlyRetryDelay = std::chrono::seconds(2);
 // A tunnel may decline from a stale database. After this time, that shows what was released before the
 // trigger.
 constexpr Duration kRoundRepeatDelay = std::chrono::milliseconds(1500);
@@ -26,7 +29,7 @@ bool is_held(const LinkLedger& link, TunnelId tunnel, TimePoint trigger_time) {
 }  // namespace
 
 void CongestionRelief::handle_load_changed(LinkId link) {
-  handle_link_changed(link);
+  update_excess(link);
   const LinkLedger& link_ledger = ledger_.get_link(link);
   Mbps& level_mbps = load_levels_mbps_[link];
   const bool is_noise = is_within_noise(link_ledger.get_load_mbps(), level_mbps);
@@ -48,10 +51,25 @@ void CongestionRelief::restart_rounds(bool has_link_returned) {
 
 void CongestionRelief::handle_load_expired(LinkId link) {
   load_levels_mbps_.erase(link);
-  handle_link_changed(link);
+  update_excess(link);
 }
 
 void CongestionRelief::handle_link_changed(LinkId link) {
+  const auto congested = congested_links_.find(link);
+  const Mbps old_excess_mbps = congested == congested_links_.end() ? 0 : congested->second.excess_mbps;
+  update_excess(link);
+  if (ledger_.get_link(link).get_excess_mbps() > old_excess_mbps) {
+    congested_links_.at(link).early_retry_time = context_.now.monotonic + kEarlyRetryDelay;
+  }
+}
+
+void CongestionRelief::handle_bandwidth_increase() {
+  for (auto& [link, congested] : congested_links_) {
+    congested.early_retry_time = context_.now.monotonic + kEarlyRetryDelay;
+  }
+}
+
+void CongestionRelief::update_excess(LinkId link) {
   if (const auto state = links_.find(link); state != links_.end()) {
     state->second.needs_update = true;
   }
@@ -80,7 +98,11 @@ void CongestionRelief::handle_decline(LinkId link, TunnelId tunnel) {
 
 void CongestionRelief::run_timers(std::vector<LinkMoveRequest>& requests) {
   for (auto& [link, congested] : congested_links_) {
-    if (congested.retry_time <= context_.now.monotonic) {
+    const bool is_early_retry_due = congested.early_retry_time <= context_.now.monotonic;
+    if (is_early_retry_due) {
+      congested.early_retry_time = kNever;
+    }
+    if (is_early_retry_due || congested.retry_time <= context_.now.monotonic) {
       schedule_retry(link);
       start_round(ledger_.get_link(link), Trigger::kRetry);
     }
@@ -95,7 +117,7 @@ void CongestionRelief::run_timers(std::vector<LinkMoveRequest>& requests) {
 TimePoint CongestionRelief::get_next_deadline() const {
   TimePoint deadline = get_next_round_deadline();
   for (const auto& [link, congested] : congested_links_) {
-    deadline = std::min(deadline, congested.retry_time);
+    deadline = std::min({deadline, congested.retry_time, congested.early_retry_time});
   }
   return deadline;
 }

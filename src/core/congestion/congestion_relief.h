@@ -27,6 +27,8 @@ class CongestionRelief {
   // With `has_link_returned`, down tunnels go first: the round starts only with its repeat.
   void restart_rounds(bool has_link_returned = false);
   void handle_link_changed(LinkId link);
+  // Some link of the TED has more unreserved bandwidth.
+  void handle_bandwidth_increase();
   void handle_decline(LinkId link, TunnelId tunnel);
 
   void run_timers(std::vector<LinkMoveRequest>& requests);
@@ -39,6 +41,8 @@ class CongestionRelief {
   struct CongestedLink {
     Mbps excess_mbps = 0;  // As in the last CongestionEvent.
     TimePoint retry_time;  // When the next round starts, unless a trigger asks every tunnel earlier.
+    // One more round. Each further change postpones it, so continuous churn costs only those of `retry_time`.
+    TimePoint early_retry_time = kNever;
   };
 
   struct LinkState {
@@ -55,6 +59,7 @@ class CongestionRelief {
   };
 
   [[nodiscard]] TimePoint get_next_round_deadline() const;
+  void update_excess(LinkId link);
   void schedule_retry(LinkId link);
   void start_round(const LinkLedger& link, Trigger trigger);
   void advance_round(const LinkLedger& link, LinkState& state, std::vector<LinkMoveRequest>& requests) const;

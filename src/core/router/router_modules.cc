@@ -74,6 +74,9 @@ void Router::Modules::propagate_changes() {
   ted.handle_graph_changes(changes);
   head_end.handle_graph_changes(changes);
   planning.handle_graph_changes(changes);
+  if (changes.has_bandwidth_increase) {
+    congestion.handle_bandwidth_increase();
+  }
   if (changes.has_external_trigger()) {
     congestion.handle_external_trigger(/*has_link_returned=*/!changes.gained_edges.empty());
   }

@@ -63,11 +63,11 @@ TEST_F(OptionalMoves, TunnelLeavesAConstantLoadOnceAnotherPathIsFree) {
   set_load("ab", 900);
   wait_for_convergence();
   add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 500});
-  run_for(61s);
+  run_for(65s);  // The next periodic retry is over 10 s away.
   ASSERT_THAT(get_path("a/t"), ElementsAre("ab"));
 
   ASSERT_EQ(get_outcome(delete_tunnel("c/blocker")), "ok");
-  run_for(30s);
+  run_for(10s);
 
   EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cb"));
   EXPECT_EQ(get_down_count("a/t"), 0);

@@ -145,6 +145,9 @@ TEST_F(CongestionControlTest, RetriesEveryTwentySecondsWhileTheLinkStaysCongeste
   set_load(9000);
   ASSERT_TRUE(reserve(1, 2000));
   EXPECT_THAT(run_slice(), IsEmpty());
+  EXPECT_THAT(get_asked_tunnels(seconds(2)), ElementsAre(1));
+  decline(1);
+  EXPECT_THAT(run_slice(), IsEmpty());
   for (int retry_count = 0; retry_count < 3; ++retry_count) {
     StatusView status;
     control.fill_status(status);
@@ -158,6 +161,19 @@ TEST_F(CongestionControlTest, RetriesEveryTwentySecondsWhileTheLinkStaysCongeste
   release(1);
   run_slice();
   EXPECT_EQ(control.get_next_deadline(), kNever);
+}
+
+TEST_F(CongestionControlTest, RetriesTwoSecondsAfterTheLastBandwidthIncrease) {
+  set_load(9000);
+  ASSERT_TRUE(reserve(1, 2000));
+  for (int increase_count = 0; increase_count < 10; ++increase_count) {
+    EXPECT_THAT(run_slice(seconds(1)), IsEmpty());
+    control.handle_bandwidth_increase();
+  }
+  EXPECT_THAT(get_asked_tunnels(seconds(2)), ElementsAre(1));
+  decline(1);
+  EXPECT_THAT(run_slice(), IsEmpty());
+  EXPECT_EQ(control.get_next_deadline(), context.now.monotonic + seconds(20));
 }
 
 TEST_F(CongestionControlTest, AsksNobodyBetweenThreeSecondsAfterTheTriggerAndTheRetry) {
