@@ -103,8 +103,14 @@ void CongestionRelief::run_timers(std::vector<LinkMoveRequest>& requests) {
       congested.early_retry_time = kNever;
     }
     if (is_early_retry_due || congested.retry_time <= context_.now.monotonic) {
+      const auto state = links_.find(link);
+      const bool was_idle = state == links_.end() || get_round_deadline(state->second) == kNever;
       schedule_retry(link);
       start_round(ledger_.get_link(link), Trigger::kRetry);
+      if (const auto started = links_.find(link);
+          started != links_.end() && was_idle && !is_early_retry_due) {
+        started->second.pending_from = context_.now.monotonic + kMoveTimeout;
+      }
     }
   }
   for (auto& [link, state] : links_) {
@@ -115,24 +121,25 @@ void CongestionRelief::run_timers(std::vector<LinkMoveRequest>& requests) {
 }
 
 TimePoint CongestionRelief::get_next_deadline() const {
-  TimePoint deadline = get_next_round_deadline();
+  TimePoint deadline = kNever;
+  for (const auto& [link, state] : links_) {
+    deadline = std::min(deadline, get_round_deadline(state));
+  }
   for (const auto& [link, congested] : congested_links_) {
     deadline = std::min({deadline, congested.retry_time, congested.early_retry_time});
   }
   return deadline;
 }
 
-TimePoint CongestionRelief::get_next_round_deadline() const {
-  TimePoint deadline = kNever;
-  for (const auto& [link, state] : links_) {
-    const bool has_work = state.needs_update && (state.is_active || state.round.has_open_requests());
-    deadline = std::min(deadline, has_work ? context_.now.monotonic : state.get_next_timer());
-  }
-  return deadline;
+TimePoint CongestionRelief::get_round_deadline(const LinkState& state) const {
+  const bool has_work = state.needs_update && (state.is_active || state.round.has_open_requests());
+  return has_work ? context_.now.monotonic : state.get_next_timer();
 }
 
 bool CongestionRelief::has_open_requests() const {
-  return get_next_round_deadline() != kNever;
+  return std::ranges::any_of(links_, [this](const auto& entry) {
+    return get_round_deadline(entry.second) != kNever && entry.second.pending_from <= context_.now.monotonic;
+  });
 }
 
 void CongestionRelief::schedule_retry(LinkId link) {
@@ -148,6 +155,7 @@ void CongestionRelief::start_round(const LinkLedger& link, Trigger trigger) {
   const TimePoint now = context_.now.monotonic;
   const auto [entry, is_new] = links_.try_emplace(link.get_id(), LinkState{.round = MoveRound(now)});
   LinkState& state = entry->second;
+  state.pending_from = TimePoint::min();
   if (trigger == Trigger::kReturnedLink) {
     state.round.restart(now, /*retries_declined=*/false);
     state.cause = MoveCause::kCongestion;

@@ -33,6 +33,7 @@ class CongestionRelief {
 
   void run_timers(std::vector<LinkMoveRequest>& requests);
   [[nodiscard]] TimePoint get_next_deadline() const;
+  // The periodic round can start at any time in a quiet network, so it counts only after kMoveTimeout.
   [[nodiscard]] bool has_open_requests() const;
 
  private:
@@ -52,13 +53,14 @@ class CongestionRelief {
     bool needs_update = false;
     TimePoint postponement_end;  // The latest `repeat_time` while `is_postponed`.
     Mbps retry_load_mbps = 0;    // The load when the tunnels that had declined were last asked again.
-    MoveCause cause = MoveCause::kCongestion;  // Of the round's requests.
+    MoveCause cause = MoveCause::kCongestion;   // Of the round's requests.
+    TimePoint pending_from = TimePoint::min();  // Before this time, has_open_requests omits the round.
     TimePoint repeat_time = kNever;  // When the round asks the tunnels that have declined once more.
 
     [[nodiscard]] TimePoint get_next_timer() const { return std::min(round.get_next_timeout(), repeat_time); }
   };
 
-  [[nodiscard]] TimePoint get_next_round_deadline() const;
+  [[nodiscard]] TimePoint get_round_deadline(const LinkState& state) const;
   void update_excess(LinkId link);
   void schedule_retry(LinkId link);
   void start_round(const LinkLedger& link, Trigger trigger);

@@ -163,6 +163,33 @@ TEST_F(CongestionControlTest, RetriesEveryTwentySecondsWhileTheLinkStaysCongeste
   EXPECT_EQ(control.get_next_deadline(), kNever);
 }
 
+TEST_F(CongestionControlTest, PeriodicRetryIsPendingWorkOnlyIfItLastsOrAnotherTriggerJoinsIt) {
+  const auto has_pending_work = [this] {
+    StatusView status;
+    control.fill_status(status);
+    return status.has_pending_work;
+  };
+  set_load(9000);
+  ASSERT_TRUE(reserve(1, 2000));
+  run_slice();
+  ASSERT_THAT(get_asked_tunnels(seconds(2)), ElementsAre(1));
+  EXPECT_TRUE(has_pending_work());
+  decline(1);
+  run_slice();
+
+  ASSERT_THAT(get_asked_tunnels(seconds(20)), ElementsAre(1));
+  EXPECT_FALSE(has_pending_work());
+  context.now.monotonic += kMoveTimeout;
+  EXPECT_TRUE(has_pending_work());
+  decline(1);
+  run_slice();
+
+  ASSERT_THAT(get_asked_tunnels(seconds(20)), ElementsAre(1));
+  EXPECT_FALSE(has_pending_work());
+  control.handle_external_trigger(/*has_link_returned=*/false);
+  EXPECT_TRUE(has_pending_work());
+}
+
 TEST_F(CongestionControlTest, RetriesTwoSecondsAfterTheLastBandwidthIncrease) {
   set_load(9000);
   ASSERT_TRUE(reserve(1, 2000));
