@@ -93,10 +93,10 @@ void Originator::run_timers() {
     update_bandwidth();
   }
   if (has_unchecked_bandwidth_ && bandwidth_check_at_ == kNever) {
-    // Each record costs every router CPU time, so a router that runs late merges more changes into one.
-    const Duration deferral = context_.overload.get_timeout_grace();
-    bandwidth_changed_at_ = {now + deferral, context_.now.wall + deferral};
-    bandwidth_check_at_ = get_due_time(Urgency::kUrgent);
+    bandwidth_changed_at_ = context_.now;
+    // Each record costs every router CPU time, so a router that runs late skips the urgent rounds.
+    bandwidth_check_at_ =
+        get_due_time(context_.overload.is_batching() ? Urgency::kOrdinary : Urgency::kUrgent);
   }
 }
 

@@ -52,6 +52,11 @@ TEST(Exploration, SilentNeighborRaisesNoAlarmForItsLink) {
   EXPECT_THAT(explore_seed(5'036'937), testing::IsEmpty());
 }
 
+// 63 routers on one core run late while every load changes.
+TEST(Exploration, LateRoutersAdvertiseTheirLoadsInTime) {
+  EXPECT_THAT(explore_seed(9'541'918), testing::IsEmpty());
+}
+
 std::string record_trace(std::uint64_t seed) {
   std::string trace;
   explore_seed(seed, {.write_line = [&trace](std::string_view line) { trace.append(line).push_back('\n'); },

@@ -293,6 +293,40 @@ TEST_F(OverloadTest, RouterThatRunsLateExtendsItsLeasesUntilItRunsOnTime) {
   repair_link("ab");
 }
 
+TEST_F(OverloadTest, LateRouterAdvertisesALoadWithinOnePacingInterval) {
+  start_network({{"ab"}});
+  run_with_late_routers(3s);
+  set_load("ab", 100);
+  run_with_late_routers(1500ms);
+  std::vector<Mbps> loads;
+  get_simulator().fetch_database("b", [&](const QueryResult<DatabaseView>& database) {
+    std::ranges::transform(database.value().links, std::back_inserter(loads), &DatabaseLinkView::load_mbps);
+  });
+  run_for(10ms);
+  EXPECT_THAT(loads, testing::ElementsAre(100, 0));
+}
+
+TEST_F(OverloadTest, PassAfterALinkPenaltyIsPendingWorkOnceItIsOverdue) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  for (int loss_count = 0; loss_count < 2; ++loss_count) {
+    cut_link("cd");
+    run_for(1s);
+    repair_link("cd");
+    run_for(2s);
+  }
+  wait_for_convergence();
+  const auto count_visits = [this] { return get_status("a").counters.at("reoptimizations_scheduled"); };
+  const std::uint64_t initial_count = count_visits();
+  for (Duration elapsed{}; count_visits() == initial_count; elapsed += 20ms) {
+    ASSERT_LT(elapsed, 5min);
+    run_for(20ms);
+  }
+  EXPECT_FALSE(get_status("a").has_pending_moves);
+  alternate_routers(7, 250ms);  // The pass does not run on a late router.
+  EXPECT_TRUE(get_status("a").has_pending_moves);
+}
+
 // The keepalives of 26 routers take over a third of one slow core, and a burst on long paths saturates it.
 TEST_F(OverloadTest, BurstOnASaturatedCoreDefersRecordsAndLosesNothing) {
   start_ring({.wakeup_cost = CpuModel::Cost(300), .frame_cost = CpuModel::Cost(150)});
