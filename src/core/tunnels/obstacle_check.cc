@@ -103,7 +103,9 @@ bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex
 
 bool is_awaiting_reports(const TeDatabase& ted, const Setup& setup) {
   const auto* state = std::get_if<setup_state::AwaitingLedgerReports>(&setup.state);
-  return state != nullptr && std::ranges::any_of(setup.unconfirmed_edges, [&](EdgeIndex edge) {
+  // Once a link has failed or returned, the obstacles may be other edges.
+  return state != nullptr && ted.get_last_link_change_time() <= state->query_time &&
+         std::ranges::any_of(setup.unconfirmed_edges, [&](EdgeIndex edge) {
            return ted.get_ledger_queries().is_awaiting_report(edge, state->query_time);
          });
 }

@@ -188,6 +188,20 @@ TEST_F(TimeoutOfARefusal, DoesNotNameAnOwnerWhoseReplyIsInTransit) {
   apply_action(ResumeRouterAction{"b"});
 }
 
+TEST_F(TimeoutOfARefusal, DoesNotFollowFromAnOwnerThatALinkFailureHasCutOff) {
+  start_network({{"ab"}, {"bc"}, {"cz"}}, {.timers = {.request_timeout = 2250ms}});
+  add_tunnel("c/full", {.tail_end = "z", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+  const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  run_for(1950ms);
+  apply_action(PauseRouterAction{"c"});
+  run_for(100ms);
+  cut_link("ab");
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: unreachable");
+  apply_action(ResumeRouterAction{"c"});
+}
+
 TEST_F(TimeoutOfARefusal, DoesNotFollowFromFailuresInTheSrlgOfTheOnlyPathToTheOwner) {
   std::vector<ScenarioLink> links{{.name = "ab", .srlgs = {"duct"}}, {"bz"}};
   const std::string_view routers = "cdefghijklmnopqr";
