@@ -20,10 +20,14 @@ The head-ends already review their tunnels after a changed delay, so the moves n
 **On real processes**, through a delaying proxy, one run each: links of 50 and 180 ms, of 100 to 160 ms, and of 50 ms at 2 Mbit/s or under 100 requests a second were advertised about 10 s after they came up.
 A link of 1 Mbit/s under those requests, and one to a router that was paused for 60 ms in every 62, were not within 45 s.
 
-**Limits.** A restart forgets the value for 10 s. A path that grows while the link is up is advertised after 10 to 15 s. A control channel below about 300 kbit/s counts as long. A standing queue counts too: with 15,000 tunnels behind one bottleneck of 10 Mbit/s, one of 45 links advertises 7.1 ms instead of 1. Extending the 25 ms to such links
-would hide a real delay of that size, which is the worse error.
+**Limits.** A restart forgets the value for 10 s. A path that grows while the link is up is advertised after 10 to 15 s. A control channel below about 300 kbit/s counts as long. A queue that never empties in 10 s cannot be told from a longer path.
 On real processes, an idle link shaped to 64, 100, 160 or 256 kbit/s advertised no delay within 60 s (one run each), so only the simulator has shown a false one.
 An undeclared asymmetry cannot be measured without common clocks.
+
+**Probes were phase-locked to the ticks.** With 15,000 tunnels behind one bottleneck of 10 Mbit/s, a link of 1 ms advertised 7.1 ms, and seed 9585098 (180 parallel links on one core)
+advertised 5.6 ms on links of 0.3 ms. The first looked like a standing queue, and it was not. A probe was a flag on the next frame, which is a keepalive, so every probe left within its tick's burst, and waited for the same
+frames of the other links: in the bottleneck, or for the CPU time of both ends. The least of 20 equal samples is no better than one. During an excess a probe now has its own frame, at a random time
+250 to 500 ms after the last answer (RFC 2330, section 11.1). Both cases then measure the true delay, with no allowance. Extending the 25 ms to such links was rejected, since it would hide a real delay of that size.
 
 **A wrong guess.** `LongSlowLinks.EvidenceLeavesRoomForSetups` failed with the first version, and the probes were suspected. The cause was the two bytes of the flag, which shifted the timing.
 That scenario is marginal: of 24 simulator seeds, 2 fail without this change, and 1 with it.

@@ -57,7 +57,7 @@ void Adjacency::open_connection(TimePoint now, std::uint64_t nonce, std::uint64_
                            .pacer = FramePacer(2 * delay_monitor_.get_declared_delay(), nonce),
                            .nonce = nonce,
                            .boot_id = boot_id};
-  delay_monitor_.restart_measurement();
+  delay_monitor_.restart_measurement(nonce);
   // A token bucket passes the first probes at once, and the next one would end this adjacency too.
   if (now < probe_lost_at_ + kProbeSuspensionTime) {
     connection_->pacer.get_window().disable_probes();
@@ -211,8 +211,12 @@ void Adjacency::set_writable(bool is_writable) {
 }
 
 bool Adjacency::needs_frame(TimePoint now) const {
-  return connection_ && (get_keepalive_time() <= now || has_handshake_message(now) ||
-                         connection_->pacer.get_send_time(may_send_payload()) <= now);
+  return connection_ && (get_send_time() <= now || has_handshake_message(now));
+}
+
+TimePoint Adjacency::get_send_time() const {
+  return std::min({get_keepalive_time(), connection_->pacer.get_send_time(may_send_payload()),
+                   may_probe_delay() ? delay_monitor_.get_probe_time() : kNever});
 }
 
 bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
@@ -251,7 +255,7 @@ bool Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
     connection.blocked_age_bytes += measure_age_bytes(frame);
     connection.is_writable = connection.blocked_age_bytes >= connection.pacer.get_window().get_size_bytes();
   }
-  if (is_up() && !is_backlogged() && delay_monitor_.take_probe(now)) {
+  if (may_probe_delay() && delay_monitor_.take_probe(now)) {
     frame.mutable_lease()->set_requests_ack(true);
     return true;
   }
@@ -289,8 +293,7 @@ TimePoint Adjacency::get_next_deadline() const {
     return kNever;
   }
   const bool is_damped = connection_->peer_nonce && !connection_->has_sent_ready;
-  return std::min({get_expiry(), is_damped ? damper_.get_release_time() : kNever, get_keepalive_time(),
-                   connection_->pacer.get_send_time(may_send_payload())});
+  return std::min({get_expiry(), is_damped ? damper_.get_release_time() : kNever, get_send_time()});
 }
 
 LinkTiming Adjacency::get_timing() const {

@@ -111,6 +111,9 @@ class Adjacency {
   [[nodiscard]] bool is_backlogged() const;
   void record_renewal(TimePoint old_expiry, TimePoint now);
   [[nodiscard]] bool may_send_payload() const { return is_up() && connection_->is_writable; }
+  [[nodiscard]] bool may_probe_delay() const { return is_up() && !is_backlogged(); }
+  // When a keepalive, a probe or the pacer needs a frame, or kNever. Requires a connection.
+  [[nodiscard]] TimePoint get_send_time() const;
   [[nodiscard]] TimePoint get_keepalive_time() const;
   [[nodiscard]] std::uint64_t compute_id() const;
   [[nodiscard]] bool is_ready(TimePoint now) const;

@@ -33,7 +33,8 @@ void DelayMonitor::set_declared_delay(Duration delay) {
   }
 }
 
-void DelayMonitor::restart_measurement() {
+void DelayMonitor::restart_measurement(std::uint64_t nonce) {
+  random_.seed(nonce);
   excess_.reset();
   is_unconfirmed_ = false;
   next_probe_time_ = {};
@@ -70,7 +71,9 @@ void DelayMonitor::record_sample(const RoundTripSample& sample, TimePoint now) {
     // The idle interval starts short, since a new connection proves its rate within a few round trips.
     const Duration idle_interval =
         std::clamp(now - first_sample_time_, kExcessProbeInterval, kIdleProbeInterval);
-    next_probe_time_ = now + (excess_ ? kExcessProbeInterval : idle_interval);
+    next_probe_time_ =
+        now + (excess_ ? kExcessProbeInterval / 2 + Duration(random_()) % (kExcessProbeInterval / 2)
+                       : idle_interval);
   }
 }
 

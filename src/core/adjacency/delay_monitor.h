@@ -1,10 +1,12 @@
 // Detects a link whose real one-way delay is far above the declared one. See journal/measured-link-delay.md.
 //
 // Every round trip is an upper bound of the link's own. But a keepalive may wait unread until a tick, so only
-// the round trip of a probe, which asks for an answer at once, shows that a link is long.
+// the round trip of a probe, which asks for an answer at once, shows that a link is long. The keepalives of
+// one tick queue behind each other, so the probes that confirm an excess leave at random times (RFC 2330).
 #pragma once
 
 #include <optional>
+#include <random>
 
 #include "core/model/units.h"
 
@@ -24,10 +26,15 @@ class DelayMonitor {
   void set_reverse_delay(Duration delay) { reverse_delay_ = delay; }
 
   // A new connection measures afresh. The measured delay stays until its samples contradict it.
-  void restart_measurement();
+  // `nonce` is random, and keeps the probes of different links apart.
+  void restart_measurement(std::uint64_t nonce);
   void record_sample(const RoundTripSample& sample, TimePoint now);
   // Returns whether the frame that leaves at `now` must ask for an answer at once.
   bool take_probe(TimePoint now);
+  // When a probe needs a frame of its own, or kNever.
+  [[nodiscard]] TimePoint get_probe_time() const {
+    return excess_ && probe_time_ == kNever ? next_probe_time_ : kNever;
+  }
 
   [[nodiscard]] Duration get_declared_delay() const { return declared_delay_; }
   // The delay to advertise in place of the declared one, or 0.
@@ -42,6 +49,7 @@ class DelayMonitor {
 
   [[nodiscard]] Duration get_tolerated_delay() const;
 
+  std::minstd_rand random_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): restart_measurement seeds it.
   Duration declared_delay_{};
   Duration reverse_delay_{};
   Duration measured_delay_{};

@@ -344,10 +344,6 @@ class SharedBottleneck : public LinkShares, public testing::WithParamInterface<B
 TEST_P(SharedBottleneck, RestorationOverItKeepsEveryAdjacency) {
   const auto [rate_kbps, tunnel_count, delay, link_count, idle_time] = GetParam();
   allow_violations("unconfirmed");
-  if (tunnel_count == 15'000) {
-    // This restoration keeps the bottleneck's queue filled for so long that a link advertises its delay.
-    allow_violations("link_delay_exceeded");
-  }
   std::vector<ScenarioLink> links;
   links.reserve(link_count);
   for (std::size_t index = 0; index < link_count; ++index) {

@@ -71,6 +71,20 @@ TEST_F(MeasuredDelay, JitterDoesNotHideALongLink) {
   EXPECT_GE(get_link("ab").measured_delay, 100ms);
 }
 
+// The keepalives of one tick take 15 ms of CPU time at each end.
+TEST_F(MeasuredDelay, KeepalivesOfParallelLinksAreNoDelay) {
+  std::vector<ScenarioLink> links(200);
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    links[index].name = "ab" + std::to_string(index);
+  }
+  start_network(links, {}, {.cpu_model = CpuModel{.core_count = 2, .frame_cost = 75us}});
+  run_for(30s);
+
+  for (const ScenarioLink& link : links) {
+    ASSERT_EQ(get_link(link.name).measured_delay, std::nullopt);
+  }
+}
+
 // Router b has no lag of its own on an idle machine, so only a's frames tell it of the overload.
 TEST_F(MeasuredDelay, LateRouterMakesNoLinkLong) {
   start_network({{"ba"}});

@@ -81,7 +81,7 @@ TEST_F(DelayMonitorTest, FollowsOnlyLargeChanges) {
 
 TEST_F(DelayMonitorTest, OutlastsAConnectionButNotACorrectedDeclaration) {
   run_for(12s, 200ms);
-  monitor.restart_measurement();
+  monitor.restart_measurement(1);
   run_for(1s, 200ms);
   EXPECT_EQ(monitor.get_measured_delay(), 100ms);
   monitor.set_declared_delay(90ms);
