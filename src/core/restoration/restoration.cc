@@ -297,19 +297,28 @@ void Restoration::start_repair(Hop& hop, const Bypass& bypass, RepairDelays dela
   repair_.splice_hop(hop, std::move(splice));
 }
 
+// A merge point does not know whether its RepairResv has arrived, so the router before the failure of either
+// route may be waiting.
 void Restoration::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {
   ++abandoned_count_;
-  const PathMessage& path = hop.path;
-  const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
-  const LostRange lost = find_lost_range(ted_.get_bandwidth(), excluded_edges_, edges);
-  const std::size_t index = std::min<std::size_t>(lost.end > 0 ? lost.begin : SIZE_MAX, get_lost_index(hop));
-  if (index < edges.size()) {
-    const Graph& graph = ted_.get_graph();
-    wire::AbandonedLsps::Lsp& entry = *abandoned_lsps_[graph.get_node(graph.get_edge(edges[index]).from).id]
-                                           .mutable_abandoned()
-                                           ->add_lsps();
-    encode_lsp(path.lsp, entry);
-    encode_planned_route(planned_route, entry);
+  const Graph& graph = ted_.get_graph();
+  const auto notify_waiting_router = [&](const Route& route, std::size_t lost_index) {
+    const EdgeList edges = ted_.resolve_route(hop.path.head_end, route);
+    const LostRange lost = find_lost_range(ted_.get_bandwidth(), excluded_edges_, edges);
+    const std::size_t index = std::min<std::size_t>(lost.end > 0 ? lost.begin : SIZE_MAX, lost_index);
+    if (index < edges.size()) {
+      const RouterId router = graph.get_node(graph.get_edge(edges[index]).from).id;
+      wire::AbandonedLsps::Lsp& entry = *abandoned_lsps_[router].mutable_abandoned()->add_lsps();
+      encode_lsp(hop.path.lsp, entry);
+      encode_planned_route(planned_route, entry);
+    }
+  };
+  const Merge* merge = hop.find_merge();
+  if (merge != nullptr) {
+    notify_waiting_router(merge->old_route, merge->lost_index);
+  }
+  if (merge == nullptr || merge->old_route != hop.path.explicit_route) {
+    notify_waiting_router(hop.path.explicit_route, hop.path.hop_index - 1);
   }
   repair_.abandon_hop(hop);
 }

@@ -166,6 +166,21 @@ TEST_F(Repair, RepairsABypassThatFailsLater) {
   }
 }
 
+// Link xe loses the RepairResv, so that c waits for a repair, or fails after it, so that x does.
+TEST_F(Repair, MergePointThatLosesItsBypassTellsTheWaitingRouterAtOnce) {
+  for (const Duration gap : {4ms, 20ms}) {
+    start_line();
+    add_tunnel("b/filler", {.tail_end = "y", .bandwidth_mbps = 600});
+    wait_for_convergence();
+    cut_link("cd");
+    run_for(gap);
+    cut_link("xe");
+    run_for(20ms);
+    EXPECT_FALSE(get_tunnel("a/t").is_up) << gap.count();
+    TearDown();
+  }
+}
+
 TEST_F(Repair, JoinsTwoRepairsOfOneLsp) {
   for (const Duration gap : {0ms, 1ms, 3ms, 5ms, 50ms, 150ms}) {
     for (const auto& [first, second] : {std::pair("ab", "ef"), std::pair("ef", "ab")}) {
