@@ -1,6 +1,7 @@
 #include "testbed/exploration/exploration.h"
 
 #include "formats/placement/router_settings.h"
+#include "testbed/exploration/blocked_repairs.h"
 #include "testbed/exploration/fault_injector.h"
 #include "testbed/exploration/flooding_procedures.h"
 #include "testbed/exploration/random_network.h"
@@ -152,7 +153,9 @@ std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trac
     network.attach_forwarders(delays);
   }
   Exploration(network, random, large_dimension).run_rounds();
-  return network.get_violations();
+  return network.get_violations().empty() && has_blocked_repairs(seed)
+             ? explore_blocked_repairs(seed, trace).violations
+             : network.get_violations();
 }
 
 }  // namespace pomona

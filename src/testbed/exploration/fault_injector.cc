@@ -16,6 +16,15 @@ void FaultInjector::cut_link() {
   begin_cut(target, mode, draw_fault_duration());
 }
 
+void FaultInjector::cut_tunnel_link() {
+  if (const verify::Path path = draw_tunnel_path(); !path.empty()) {
+    const CutTarget target{CutTargetKind::kLink,
+                           network_.get_mirror().get_graph().get_link(random_.draw_element(path)).name};
+    const CutMode mode = draw_cut_mode();
+    begin_cut(target, mode, draw_fault_duration());
+  }
+}
+
 void FaultInjector::cut_srlg() {
   const TopologyLink link = random_.draw_element(network_.get_topology().links);
   if (!link.srlgs.empty()) {

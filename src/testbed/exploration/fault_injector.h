@@ -16,6 +16,8 @@ class FaultInjector {
       : network_(network), loss_budget_(loss_budget), random_(random) {}
 
   void cut_link();
+  // Cuts a link of a tunnel, which may be on the bypass of an earlier failure.
+  void cut_tunnel_link();
   void cut_srlg();
   // Cuts the links that leave a router and its neighbors within a site's delay.
   void cut_site();

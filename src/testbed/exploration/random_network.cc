@@ -96,6 +96,27 @@ Topology generate_topology(Random& random, LargeDimension large_dimension) {
   return topology;
 }
 
+Topology generate_mesh(Random& random) {
+  const LinkProfile profile{.max_delay = random.draw_element(std::array<Duration, 3>{500us, 5ms, 20ms}),
+                            .max_metric = random.draw_element(std::array{1U, 3U, 100U}),
+                            .min_capacity_mbps = kMaxRandomCapacityMbps / 2,
+                            .srlg_probability = random.draw_element(std::array{0.03, 0.1}),
+                            .site_link_probability = random.draw_element(std::array{0.0, 0.2})};
+  Topology topology{.name = "mesh"};
+  const auto router_count = random.draw_integer<std::size_t>(8, 16);
+  for (std::size_t index = 0; index < router_count; ++index) {
+    topology.routers.push_back({.name = fmt::format("r{}", index)});
+  }
+  for (std::size_t index = 0; index < router_count; ++index) {
+    for (std::size_t distance = 1; distance <= 3; ++distance) {
+      if (distance == 1 || random.draw_chance(0.5)) {
+        add_link(topology, index, (index + distance) % router_count, profile, random);
+      }
+    }
+  }
+  return topology;
+}
+
 RouterSettings generate_router_defaults(Random& random) {
   RouterSettings defaults;
   // Half of the seeds run the default policies, which matter most.

@@ -23,6 +23,9 @@ LargeDimension draw_large_dimension(Random& random);
 // Returns a connected topology, usually of 2 to 20 routers: a ring or a tree, with random further links.
 Topology generate_topology(Random& random, LargeDimension large_dimension);
 
+// Returns a ring of 8 to 16 routers with short chords, in which paths are long and have many bypasses.
+Topology generate_mesh(Random& random);
+
 // Returns the timers and policies that all routers of the network share.
 RouterSettings generate_router_defaults(Random& random);
 

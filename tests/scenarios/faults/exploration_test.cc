@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "testbed/exploration/blocked_repairs.h"
+
 namespace pomona {
 namespace {
 
@@ -55,6 +57,15 @@ TEST(Exploration, SilentNeighborRaisesNoAlarmForItsLink) {
 // 63 routers on one core run late while every load changes.
 TEST(Exploration, LateRoutersAdvertiseTheirLoadsInTime) {
   EXPECT_THAT(explore_seed(9'541'918), testing::IsEmpty());
+}
+
+TEST(Exploration, AFifthOfTheSeedsRerouteARepair) {
+  constexpr std::uint64_t kSeedCount = 60;
+  std::uint64_t rerouting_count = 0;
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    rerouting_count += has_blocked_repairs(seed) && explore_blocked_repairs(seed).reroute_count > 0 ? 1 : 0;
+  }
+  EXPECT_GE(rerouting_count, kSeedCount / 5);
 }
 
 std::string record_trace(std::uint64_t seed) {
