@@ -1,5 +1,5 @@
 # new_link_refuses_request_at_once
-Status: open where the smaller side has over 64 routers and a link is slower than it advertises
+Status: fixed
 - **Found by:** the tester `journeys`, a model.
 - **Symptom:** A request got 409 `max_hops` at once, although both ends of the new link that it needed reported it up. The head-end was 450 ms away.
 - **Cause:** A request that no empty path could hold was refused as soon as the owners of the rejected links had replied. A link that the database lacks has no owner to ask.
@@ -26,9 +26,9 @@ Status: open where the smaller side has over 64 routers and a link is slower tha
 
   With 20 head-ends, each has only about three previews at a time, to different tail-ends, so there is little to share, and the first table's cost remains. Requests that wait for a path already shared their queries for 100 ms.
 - **Rejected:** Querying all routers, which is about 600 multi-hop messages for each refusal. Comparing the digest of the whole topology with the tail-end alone, which misses a link that is far from both.
-- **Still open:** If the smaller side has over 64 routers, the head-end queries the tail-end and up to 64 routers with a down link, and waits for the advertised flooding delay. A link that is slower than it advertises can outlast both. A link advertises its measured delay only after that has exceeded twice the declared one plus 5 ms for 10 s, so a smaller error lasts. Only previews, and requests that no empty path could hold, are exposed: any other request waits 2 s.
+- **A limit of 64 left a hole:** If the smaller side had over 64 routers, the head-end queried the tail-end and up to 64 routers with a down link, and waited for the advertised flooding delay. A link that is slower than it advertises can outlast both. A link advertises its measured delay only after that has exceeded twice the declared one plus 5 ms for 10 s, so a smaller error lasts. Only previews, and requests that no empty path could hold, are exposed: any other request waits 2 s.
   The tail-end's reply must be faster than the record, so the reproduction has a short route to it, and slow links on both sides of the new one. In the simulator and on real processes, a preview and a request got 409 with a side of 65 routers, and a path with 64. In the simulator, 65 routers with true delays also got the path.
-- **Why it stays:** The only small fix is to lift the limit of 64. The table shows what one refusal would then cost on `pomona-600`, computed from the topology for 200 random pairs: a query and a reply for each router, over shortest paths. A refusal in those cases now queries the owners of at most 32 links, and the tail-end.
+- **Last fix:** The limit and the wait are gone, because a right answer counts for more than a cheap refusal. Each query needs a path search, so queries now draw on the slice's budget. The table shows what one refusal costs on `pomona-600`, computed from the topology for 200 random pairs: a query and a reply for each router, over shortest paths. With the limit, it queried the owners of at most 32 links, and the tail-end.
 
   | Refusal | Pairs with a side over 64 | Their mean side | Messages on links |
   | --- | --- | --- | --- |
@@ -36,5 +36,7 @@ Status: open where the smaller side has over 64 routers and a link is slower tha
   | `max_delay_us` just below the least possible | 80% | 245 | 3,100 |
   | No cut and no bound, as with explicit hops or diversity | All | 599 | 8,985 |
 
-  A longer wait would only move the threshold. Not tried: a router reports a new link as up only once the whole network has acknowledged its record. That costs messages for each new link instead of each refusal, but flooding has only acknowledgments between neighbors.
-- **Test:** `NewLink.*` in `tests/scenarios/admission/stale_database_test.cc`, and `tests/unit/core/paths/obstacles_test.cc`. Two tests in `requests_test.cc` demand the refusal within 1 ms again. `PathPreviews.BurstOfRefusedPreviewsSharesItsQueries` counts the queries. `tests/known_issues/scripts/new_link_refuses_request_at_once.py` is expected to fail.
+  A longer wait would only move the threshold. Not tried: a router reports a new link as up only once the whole network has acknowledged its record. That costs messages for each new link instead of each refusal, but flooding has only acknowledgments between neighbors, and a cold start would cost N² messages.
+  Also not built: one query along a tree, with replies that are summed on the way back. It would need about 1,200 frames instead of about 4,000 (estimated), but all routers would have to agree with the database at one moment, so a flapping link anywhere could turn a 409 into a 503.
+  At 6,000 routers the worst refusal costs ten times the searches and twenty times the messages (estimated), so that tree may pay there.
+- **Test:** `NewLink.*` in `tests/scenarios/admission/stale_database_test.cc`, and `tests/unit/core/paths/obstacles_test.cc`. Two tests in `requests_test.cc` demand the refusal within 1 ms again. `PathPreviews.BurstOfRefusedPreviewsSharesItsQueries` counts the queries. `NewLink.AdmitsARequestAndAPreviewAmongManyRouters` fails with the limit.

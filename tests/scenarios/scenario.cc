@@ -20,9 +20,11 @@ Topology make_topology(const std::vector<ScenarioLink>& links) {
   Topology topology{.name = "scenario"};
   std::set<std::string> routers;
   for (const ScenarioLink& link : links) {
+    const std::size_t separator = link.name.find('_');
+    const bool has_long_names = separator != std::string::npos;
     topology.links.push_back({.name = link.name,
-                              .a = link.name.substr(0, 1),
-                              .b = link.name.substr(1, 1),
+                              .a = link.name.substr(0, has_long_names ? separator : 1),
+                              .b = has_long_names ? link.name.substr(separator + 1) : link.name.substr(1, 1),
                               .capacity_mbps = link.capacity_mbps,
                               .reservable_mbps = link.capacity_mbps,
                               .metric = link.metric,

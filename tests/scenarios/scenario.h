@@ -13,6 +13,7 @@ namespace pomona {
 using namespace std::chrono_literals;
 
 // Router names are single letters, and a link's name starts with its two ends: "ab", or "ab2" beside it.
+// An underscore separates longer router names: "a_leaf1".
 struct ScenarioLink {
   std::string name;
   Mbps capacity_mbps = 1000;  // All of it is reservable.

@@ -41,13 +41,16 @@ void LedgerQueries::request_report(EdgeIndex edge, TimePoint since) {
   }
 }
 
-void LedgerQueries::send_queries() {
-  for (const auto& [owner, links] : std::exchange(queued_links_, {})) {
+void LedgerQueries::send_queries(WorkBudget& budget) {
+  for (WorkShare share(budget); has_queued_queries() && share.take_step();) {
+    const auto entry = queued_links_.extract(queued_links_.begin());
+    const RouterId owner = entry.key();
     wire::DatagramPayload payload;
     wire::LedgerQuery& query = *payload.mutable_ledger_query();
     query.set_sender(to_integer(own_id_));
     query.set_time_us(static_cast<std::uint64_t>(context_.now.monotonic.time_since_epoch().count()));
-    for (const LinkId link : links) {
+    for (const LinkId link : entry.mapped()) {
+      edges_[{owner, link}].query_time = context_.now.monotonic;
       query.add_links(to_integer(link));
       if (std::cmp_equal(query.links_size(), kMaxLinksPerQuery)) {
         sender_(owner, payload);

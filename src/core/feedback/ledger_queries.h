@@ -49,8 +49,9 @@ class LedgerQueries {
 
   // Queues a query for `edge`, unless a recent one has left at `since` or later.
   void request_report(EdgeIndex edge, TimePoint since);
-  // Sends one message to each owner with queued queries.
-  void send_queries();
+  // Sends one message to each owner with queued queries, as far as `budget` lasts: each needs a path search.
+  void send_queries(WorkBudget& budget);
+  [[nodiscard]] bool has_queued_queries() const { return !queued_links_.empty(); }
   // Whether a report that was requested at `request_time` has neither arrived nor is overdue.
   [[nodiscard]] bool is_awaiting_report(EdgeIndex edge, TimePoint request_time) const;
   // Returns the time of the first query for `edge` after its last reply, or kNever.

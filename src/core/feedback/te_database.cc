@@ -6,7 +6,6 @@
 
 #include "core/datagram/datagram_forwarder.h"
 #include "core/model/link_state_timing.h"
-#include "core/paths/best_values.h"
 
 namespace pomona {
 namespace {
@@ -117,18 +116,6 @@ PathCost TeDatabase::measure_path(std::span<const EdgeIndex> edges) const {
     cost.delay += Duration(graph_.get_edge(edge).delay_us);
   }
   return cost;
-}
-
-Duration TeDatabase::estimate_flooding_delay() {
-  auto delays_us =
-      compute_best_values(graph_, get_own_node(), 0, [&](std::int64_t delay_us, EdgeIndex index) {
-        const Edge& edge = graph_.get_edge(index);
-        return edge.is_usable ? delay_us + graph_.get_edge(edge.reverse).delay_us + kMaxTopologyGap.count()
-                              : kNotReached;
-      });
-  context_.budget.charge(delays_us.size() * kNodeVisitUnits);
-  std::erase(delays_us, kNotReached);
-  return Duration(std::ranges::max(delays_us));
 }
 
 std::uint64_t TeDatabase::compute_delay_digest(std::span<const EdgeIndex> edges) const {

@@ -44,8 +44,6 @@ class TeDatabase {
   [[nodiscard]] std::vector<std::string> find_route_names(const Route& route) const;
   [[nodiscard]] std::string describe_link(EdgeIndex edge) const;
   [[nodiscard]] PathCost measure_path(std::span<const EdgeIndex> edges) const;
-  // The time that a topology record of the farthest reachable router needs to arrive, by the declared delays.
-  [[nodiscard]] Duration estimate_flooding_delay();
   // Changes with the declared delay of either direction of any of `edges`.
   [[nodiscard]] std::uint64_t compute_delay_digest(std::span<const EdgeIndex> edges) const;
   // Counts the drained links and transit routers of a path.

@@ -9,7 +9,6 @@ namespace pomona {
 namespace {
 
 constexpr std::size_t kMaxDetourObstacles = 32;
-constexpr std::size_t kMaxSideRouters = 64;
 
 void add_detour_obstacles(const Graph& graph, const EdgeFilter& filter, const PathQuery& query,
                           std::vector<EdgeIndex>& obstacles) {
@@ -80,7 +79,7 @@ std::vector<EdgeIndex> list_obstacles(const BandwidthView& view, const PathQuery
   return obstacles;
 }
 
-SideEdges list_side_edges(const BandwidthView& view, const PathQuery& query) {
+std::vector<EdgeIndex> list_side_edges(const BandwidthView& view, const PathQuery& query) {
   const Graph& graph = view.get_graph();
   const EdgeFilter filter(view, query);
   // Returns the routers within `radius` of the source or the destination, over admitted edges.
@@ -113,17 +112,13 @@ SideEdges list_side_edges(const BandwidthView& view, const PathQuery& query) {
     }
   }
   const std::vector<NodeIndex>& side = *std::ranges::min_element(sides, {}, &std::vector<NodeIndex>::size);
-  SideEdges result{.is_complete = side.size() <= kMaxSideRouters};
-  const auto is_usable = [&](EdgeIndex edge) { return graph.get_edge(edge).is_usable; };
+  std::vector<EdgeIndex> side_edges;
   for (const NodeIndex node : side) {
-    const std::vector<EdgeIndex>& edges = graph.get_node(node).out_edges;
-    if (!edges.empty() &&
-        (result.is_complete || node == query.destination ||
-         (result.edges.size() < kMaxSideRouters && !std::ranges::all_of(edges, is_usable)))) {
-      result.edges.push_back(edges.front());
+    if (const std::vector<EdgeIndex>& edges = graph.get_node(node).out_edges; !edges.empty()) {
+      side_edges.push_back(edges.front());
     }
   }
-  return result;
+  return side_edges;
 }
 
 }  // namespace pomona

@@ -13,15 +13,9 @@ namespace pomona {
 // no such cut need exist, and it adds a limited number of rejected edges, those of the shortest detours.
 std::vector<EdgeIndex> list_obstacles(const BandwidthView& view, const PathQuery& query);
 
-// One edge of each router that may know of a link which the graph lacks, and which gives a query a path.
-struct SideEdges {
-  std::vector<EdgeIndex> edges;
-  bool is_complete = true;
-};
-
-// Such a link has an end on each side of the obstacles, so the routers of the smaller side suffice, or those
-// within half of a bound from either end of the path. If even those are too many, the result has only the
-// destination and some routers with a link that is down.
-SideEdges list_side_edges(const BandwidthView& view, const PathQuery& query);
+// Returns one edge of each router that may know of a link which the graph lacks, and which gives `query` a
+// path. Such a link has an end on each side of the obstacles, so the routers of the smaller side suffice, or
+// those within half of a bound from either end of the path.
+std::vector<EdgeIndex> list_side_edges(const BandwidthView& view, const PathQuery& query);
 
 }  // namespace pomona

@@ -105,7 +105,7 @@ void HeadEnd::run_due_work() {
       previewer_.run_next_step();
     }
   }
-  ted_.get_ledger_queries().send_queries();
+  ted_.get_ledger_queries().send_queries(context_.budget);
   for (const TunnelId id : engine_.take_explained_tunnels()) {
     path_hints_.schedule_save(id, /*follows_outage=*/true);
   }
@@ -113,7 +113,8 @@ void HeadEnd::run_due_work() {
 }
 
 TimePoint HeadEnd::get_next_deadline() const {
-  if (loader_.has_due_step() || lifecycle_.has_lost_tunnels()) {
+  if (loader_.has_due_step() || lifecycle_.has_lost_tunnels() ||
+      ted_.get_ledger_queries().has_queued_queries()) {
     return context_.now.monotonic;
   }
   const TimePoint search_time =

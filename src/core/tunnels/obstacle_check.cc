@@ -57,7 +57,7 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
     }
   }
   if (is_refusal) {
-    std::ranges::remove_copy_if(list_side_edges(view, query).edges, std::back_inserter(edges),
+    std::ranges::remove_copy_if(list_side_edges(view, query), std::back_inserter(edges),
                                 has_confirmed_topology);
   }
   return edges;

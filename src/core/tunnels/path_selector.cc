@@ -318,13 +318,6 @@ bool PathSelector::can_never_fit(const Setup& setup) const {
           !may_fit_after_repairs(ted_.get_bandwidth(), query));
 }
 
-TimePoint PathSelector::get_refusal_time(const Setup& setup) const {
-  TunnelQuery query(*this, setup);
-  query.level = AdmissionLevel::kPreempt;
-  const bool is_complete = list_side_edges(ted_.get_bandwidth(), query).is_complete;
-  return setup.started + (is_complete ? Duration{} : ted_.estimate_flooding_delay());
-}
-
 std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Setup& setup,
                                                             LedgerQueryReason query_reason) const {
   TunnelQuery query(*this, setup);

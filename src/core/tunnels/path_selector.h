@@ -70,9 +70,6 @@ class PathSelector : HeadEndPart {
   [[nodiscard]] bool can_fit_without_partners(const Setup& setup) const {
     return fits_empty_network(TunnelQuery(*this, *setup.tunnel, *setup.demand));
   }
-  // Returns when the record of a link that came up before `setup` started has arrived, or else its start if
-  // ledger queries reveal such a link.
-  [[nodiscard]] TimePoint get_refusal_time(const Setup& setup) const;
   // By then the TED shows the last displacement of `setup`. kNever if there was none.
   [[nodiscard]] TimePoint get_next_displacement_time(const Setup& setup) const {
     return setup.displacement_time == kNever ? kNever

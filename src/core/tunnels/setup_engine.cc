@@ -226,10 +226,7 @@ std::optional<SetupResult> SetupEngine::handle_search_failure(Setup& setup) {
       break;
     case FailureAction::kRefuse:
     case FailureAction::kSave:
-      if (get_now() < end && selector_.can_never_fit(setup)) {
-        end = std::min(end, selector_.get_refusal_time(setup));
-      }
-      if (get_now() < end) {
+      if (get_now() < end && !selector_.can_never_fit(setup)) {
         block_setup(setup, end);
       } else {
         is_waiting = await_ledger_reports(setup, LedgerQueryReason::kRefusal);

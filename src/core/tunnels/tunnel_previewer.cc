@@ -79,14 +79,7 @@ bool TunnelPreviewer::await_confirmation(Setup& setup, const Selection& selectio
     }
   }
   // The reports may already count the head-end's unanswered Paths.
-  if (!std::exchange(setup.round.ignores_pending, true) || !setup.unconfirmed_edges.empty()) {
-    return true;
-  }
-  if (must_be_confirmed) {
-    setup.search_from =
-        std::min(selector_.get_refusal_time(setup), setup.started + get_refusal_delay(settings_.timers));
-  }
-  return get_now() < setup.search_from;
+  return !std::exchange(setup.round.ignores_pending, true) || !setup.unconfirmed_edges.empty();
 }
 
 Selection TunnelPreviewer::select_path(const Preview& preview) const {

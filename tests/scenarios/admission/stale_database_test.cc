@@ -376,6 +376,10 @@ class NewLink : public Scenario {
         links.end(),
         {{.name = "ab", .delay = 150ms}, {.name = "bc", .delay = 150ms}, {"cd"}, {"dy"}, {"cy"}, {"yz"}});
     start_network(links);
+    remove_new_link();
+  }
+
+  void remove_new_link() {
     for (const char* router : {"c", "y"}) {
       RouterSettings reduced = complete_settings[router] = get_simulator().get_settings(router);
       std::erase_if(reduced.links, [](const LinkSettings& link) { return link.name == "cy"; });
@@ -423,6 +427,38 @@ TEST_F(NewLink, AdmitsARequestAcrossLinksThatAreSlowerThanTheyDeclare) {
   add_new_link();
 
   EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+}
+
+// Only "cy" gives a path of 5 links. Its records cross 340 ms of undeclared delay, while z replies at once.
+TEST_F(NewLink, AdmitsARequestAndAPreviewAmongManyRouters) {
+  allow_violations("link_delay_exceeded");
+  std::vector<ScenarioLink> links{{"cd"}, {"dy"}, {"cy"}, {"ap"}, {"pq"}, {"qr"}, {"rs"}, {"st"}, {"tz"}};
+  for (const char* name : {"ab", "bc", "xy", "xz"}) {
+    links.push_back({.name = name, .metric = 1000, .delay = 170ms});
+  }
+  for (int index = 0; index < 70; ++index) {
+    links.push_back({"a_leaf" + std::to_string(index)});
+  }
+  start_network(links);
+  remove_new_link();
+  const auto clear_delays = [](RouterSettings& settings) {
+    std::ranges::for_each(settings.links, [](LinkSettings& link) { link.delay = {}; });
+  };
+  for (const char* router : {"a", "b", "c", "x", "y", "z"}) {
+    RouterSettings settings = get_simulator().get_settings(router);
+    clear_delays(settings);
+    ASSERT_EQ(get_outcome(run_command(router, Reconfigure{settings})), "ok");
+  }
+  clear_delays(complete_settings["c"]);
+  clear_delays(complete_settings["y"]);
+  run_for(2s);
+  add_new_link();
+  const TunnelSpec bounded{.tail_end = "z", .bandwidth_mbps = 10, .constraints = {.max_hops = 5}};
+
+  const PendingReply preview = submit_command("a", PreviewTunnel{"t", bounded});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", bounded)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(preview)), "ok");
 }
 
 // While another link of a router is down, its record of a new link waits for that one.
