@@ -162,22 +162,30 @@ void CheckedSimulator::check_convergence() {
 }
 
 // Congestion relief retries on a timer, so it can move a tunnel in a settled network. An audit that overlaps
-// such a move compares states of different times, and is repeated. No other change causes a repetition.
+// such a move compares states of different times. It is repeated only if each mismatch concerns tunnels whose
+// moves had changed an entry by the end of the audit.
 void CheckedSimulator::check_forwarding_tables() {
-  std::vector<std::string> mismatches;
-  for (int audit_count = 0; audit_count < kMaxForwardingAuditCount; ++audit_count) {
-    const UnixTime start = simulator_.get_time();
+  std::vector<SimulatedSwitches::Mismatch> mismatches;
+  for (int audit_count = 1; audit_count <= kMaxForwardingAuditCount; ++audit_count) {
+    const UnixTime earliest_move_time = simulator_.get_time() - kMoveSettlingTime;
     mismatches = switches_.value().audit_tables();
-    if (mismatches.empty()) {
-      return;
+    if (mismatches.empty() || audit_count == kMaxForwardingAuditCount) {
+      break;
     }
+    const std::set<TunnelName> changed_tunnels = switches_.value().list_changed_tunnels(earliest_move_time);
     run_for(kMoveSettlingTime);
-    if (last_congestion_move_time_ + kMoveSettlingTime < start) {
+    const auto was_moving = [&](const TunnelName& tunnel) {
+      return changed_tunnels.contains(tunnel) && last_congestion_move_times_[tunnel] >= earliest_move_time;
+    };
+    std::erase_if(mismatches, [&](const SimulatedSwitches::Mismatch& mismatch) {
+      return !mismatch.tunnels.empty() && std::ranges::all_of(mismatch.tunnels, was_moving);
+    });
+    if (!mismatches.empty()) {
       break;
     }
   }
-  for (std::string& message : mismatches) {
-    add_violation(verify::kForwarding, std::move(message));
+  for (SimulatedSwitches::Mismatch& mismatch : mismatches) {
+    add_violation(verify::kForwarding, std::move(mismatch.message));
   }
 }
 
@@ -235,7 +243,7 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
   }
   if (const auto* tunnel = std::get_if<TunnelEvent>(&event);
       tunnel != nullptr && tunnel->cause == ChangeCause::kCongestion) {
-    last_congestion_move_time_ = simulator_.get_time();
+    last_congestion_move_times_[{router, tunnel->name}] = simulator_.get_time();
   }
   if (const auto* forwarding = std::get_if<ForwardingEvent>(&event); forwarding != nullptr && switches_) {
     switches_->handle_event(router, *forwarding);

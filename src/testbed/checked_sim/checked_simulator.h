@@ -79,7 +79,7 @@ class CheckedSimulator {
   std::vector<Violation> violations_;
 
   std::map<std::string, UnixTime> last_listing_times_;  // The events of one slice share a listing.
-  UnixTime last_congestion_move_time_;
+  std::map<TunnelName, UnixTime> last_congestion_move_times_;
   std::uint64_t last_call_number_ = 0;
   std::size_t open_call_count_ = 0;
 };

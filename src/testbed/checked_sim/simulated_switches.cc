@@ -74,6 +74,7 @@ void SimulatedSwitches::load_table(const std::string& router, const ForwardingVi
 }
 
 void SimulatedSwitches::handle_event(const std::string& router, const ForwardingEvent& event) {
+  last_change_times_[event.entry.tunnel] = simulator_.get_time();
   simulator_.schedule_handler(
       switches_.at(router).delay, [this, router, event, boot_id = simulator_.get_boot_id(router)] {
         const EntryKey key = make_key(event.entry);
@@ -151,10 +152,19 @@ std::optional<std::vector<std::string>> SimulatedSwitches::follow_labels(const T
   return std::nullopt;
 }
 
-std::vector<std::string> SimulatedSwitches::audit_tables() {
-  std::vector<std::string> mismatches;
-  std::size_t entry_count = 0;
-  std::size_t expected_count = 0;
+std::set<TunnelName> SimulatedSwitches::list_changed_tunnels(UnixTime time) const {
+  std::set<TunnelName> tunnels;
+  for (const auto& [tunnel, change_time] : last_change_times_) {
+    if (change_time >= time) {
+      tunnels.insert(tunnel);
+    }
+  }
+  return tunnels;
+}
+
+std::vector<SimulatedSwitches::Mismatch> SimulatedSwitches::audit_tables() {
+  std::vector<Mismatch> mismatches;
+  std::map<TunnelName, std::pair<std::size_t, std::size_t>> counts;  // Actual and expected.
   for (const auto& [router, state] : switches_) {
     if (!is_running(router)) {
       continue;
@@ -163,47 +173,64 @@ std::vector<std::string> SimulatedSwitches::audit_tables() {
     audit_tunnels(router, mismatches);
     for (const auto& [key, entry] : state.entries) {
       const auto links = key.first == 0 ? follow_labels(entry.tunnel) : std::nullopt;
-      expected_count += links ? links->size() + 1 : 0;
-      entry_count += entry.action == ForwardingAction::kDrop || state.linger_ends.contains(key) ? 0 : 1;
+      auto& [actual, expected] = counts[entry.tunnel];
+      expected += links ? links->size() + 1 : 0;
+      actual += entry.action == ForwardingAction::kDrop || state.linger_ends.contains(key) ? 0 : 1;
     }
   }
-  if (entry_count != expected_count) {
-    mismatches.push_back(fmt::format("the forwarding tables have {} entries, but the tunnels' labels pass {}",
-                                     entry_count, expected_count));
+  for (const auto& [tunnel, count] : counts) {
+    if (count.first != count.second) {
+      mismatches.push_back(
+          {{tunnel},
+           fmt::format("the forwarding tables have {} entries of {}/{}, but its labels pass {}", count.first,
+                       tunnel.head_end, tunnel.name, count.second)});
+    }
   }
   return mismatches;
 }
 
-void SimulatedSwitches::audit_mirror(const std::string& router, std::vector<std::string>& mismatches) {
+void SimulatedSwitches::audit_mirror(const std::string& router, std::vector<Mismatch>& mismatches) {
   std::optional<ForwardingView> table;
   simulator_.post_input(router, [&](Router& core) { table = core.get_forwarding_table(); });
   run_until_done(simulator_, [&] { return table.has_value(); });
   const Switch& state = switches_.at(router);
-  const auto is_mirrored = [&](const ForwardingEntry& entry) {
-    const auto match = state.entries.find(make_key(entry));
-    return match != state.entries.end() && match->second == entry &&
-           !state.linger_ends.contains(match->first);
-  };
-  if (!std::ranges::all_of(table->entries, is_mirrored) ||
-      table->entries.size() != state.entries.size() - state.linger_ends.size()) {
-    mismatches.push_back(fmt::format("the events of {} do not add up to its forwarding table", router));
+  std::map<EntryKey, ForwardingEntry> unmatched = state.entries;
+  std::erase_if(unmatched, [&](const auto& element) { return state.linger_ends.contains(element.first); });
+  std::set<TunnelName> tunnels;
+  for (const ForwardingEntry& entry : table->entries) {
+    if (const auto match = unmatched.find(make_key(entry));
+        match != unmatched.end() && match->second == entry) {
+      unmatched.erase(match);
+    } else {
+      tunnels.insert(entry.tunnel);
+    }
+  }
+  for (const auto& [key, entry] : unmatched) {
+    tunnels.insert(entry.tunnel);
+  }
+  // A removal of an entry that the switch never had leaves only a linger time.
+  if (!tunnels.empty() || table->entries.size() != state.entries.size() - state.linger_ends.size()) {
+    mismatches.push_back(
+        {std::move(tunnels), fmt::format("the events of {} do not add up to its forwarding table", router)});
   }
 }
 
-void SimulatedSwitches::audit_tunnels(const std::string& router, std::vector<std::string>& mismatches) {
+void SimulatedSwitches::audit_tunnels(const std::string& router, std::vector<Mismatch>& mismatches) {
   const auto tunnels = query_routers(simulator_, &RouterAccess::fetch_tunnels, {&router, 1}).front();
   const auto& entries = switches_.at(router).entries;
   for (const TunnelView& tunnel : tunnels.value_or(std::vector<TunnelView>())) {
     const auto links = follow_labels({router, tunnel.name});
     if (tunnel.is_up && links != tunnel.path) {
-      mismatches.push_back(fmt::format("{}/{} has the path [{}], but its labels lead over [{}]", router,
-                                       tunnel.name, fmt::join(tunnel.path, " "),
-                                       fmt::join(links.value_or(std::vector<std::string>()), " ")));
+      mismatches.push_back({{TunnelName{router, tunnel.name}},
+                            fmt::format("{}/{} has the path [{}], but its labels lead over [{}]", router,
+                                        tunnel.name, fmt::join(tunnel.path, " "),
+                                        fmt::join(links.value_or(std::vector<std::string>()), " "))});
     }
     const auto entry = entries.find({0, {router, tunnel.name}});
     if (entry == entries.end() ? !tunnel.spec.prefixes.empty()
                                : entry->second.prefixes != tunnel.spec.prefixes) {
-      mismatches.push_back(fmt::format("the switch of {} lacks the prefixes of {}", router, tunnel.name));
+      mismatches.push_back({{TunnelName{router, tunnel.name}},
+                            fmt::format("the switch of {} lacks the prefixes of {}", router, tunnel.name)});
     }
   }
 }

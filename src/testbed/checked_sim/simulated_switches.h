@@ -3,6 +3,8 @@
 // tunnel.
 #pragma once
 
+#include <set>
+
 #include "testbed/sim/simulator.h"
 
 namespace pomona {
@@ -10,6 +12,11 @@ namespace pomona {
 class SimulatedSwitches {
  public:
   using ViolationHandler = std::function<void(std::string message)>;
+
+  struct Mismatch {
+    std::set<TunnelName> tunnels;  // Those whose entries differ.
+    std::string message;
+  };
 
   // `delays` has, for each router of the topology, the time that its forwarder needs to program a change.
   SimulatedSwitches(Simulator& simulator, const std::vector<Duration>& delays,
@@ -20,9 +27,11 @@ class SimulatedSwitches {
   // Returns the links over which a packet of `tunnel` reaches its pop entry now, or nullopt if it is dropped.
   [[nodiscard]] std::optional<std::vector<std::string>> follow_labels(const TunnelName& tunnel) const;
   // Requires a settled network. Each up tunnel's labels must follow its path, each switch must equal its
-  // router's table, and each entry must belong to such a path. Returns a message for each mismatch. The
-  // queries take time, so a concurrent move also causes mismatches.
-  [[nodiscard]] std::vector<std::string> audit_tables();
+  // router's table, and each entry must belong to such a path. The queries take time, so a concurrent move
+  // also causes mismatches.
+  [[nodiscard]] std::vector<Mismatch> audit_tables();
+  // Returns the tunnels for which a router has published a change at or after `time`.
+  [[nodiscard]] std::set<TunnelName> list_changed_tunnels(UnixTime time) const;
 
  private:
   using EntryKey = std::pair<Label, TunnelName>;
@@ -46,12 +55,13 @@ class SimulatedSwitches {
   void set_entry(const std::string& router, const ForwardingEntry& entry);
   void erase_entry(const std::string& router, const EntryKey& key);
   void check_owner(const RouterLabel& label);
-  void audit_mirror(const std::string& router, std::vector<std::string>& mismatches);
-  void audit_tunnels(const std::string& router, std::vector<std::string>& mismatches);
+  void audit_mirror(const std::string& router, std::vector<Mismatch>& mismatches);
+  void audit_tunnels(const std::string& router, std::vector<Mismatch>& mismatches);
 
   Simulator& simulator_;
   ViolationHandler handle_violation_;
   std::map<std::string, Switch> switches_;
+  std::map<TunnelName, UnixTime> last_change_times_;
   std::multimap<RouterLabel, TunnelName>
       senders_;  // The tunnel of each entry that sends a label to a router.
 };
