@@ -6,7 +6,7 @@ namespace pomona {
 
 ForwardingTable::ForwardingTable(Context& context, const RouterSettings& settings,
                                  const StoredState& stored_state, std::uint64_t boot_id, const Ledger& ledger,
-                                 Signaling& signaling, const TunnelTable& tunnels)
+                                 Signaling& signaling, TunnelTable& tunnels)
     : context_(context),
       settings_(settings),
       boot_id_(boot_id),
@@ -24,6 +24,7 @@ ForwardingView ForwardingTable::get_view() {
     for (const auto& [id, tunnel] : tunnels_.get_all()) {
       update_entry(tunnel_entries_, id, make_tunnel_entry(id));
     }
+    tunnels_.start_recording_changes();
     hops_.get_allocator().enter_range();
     label_range_.update_stored_end();
     is_publishing_ = true;
@@ -86,14 +87,8 @@ void ForwardingTable::fill_status(StatusView& status) const {
   status.counters["forwarder_timeouts"] = timeout_count_;
 }
 
-// A tunnel's prefixes and its choice of LSP change with a TunnelEvent, or together with one of its hops.
 void ForwardingTable::publish_changes() {
-  std::vector<TunnelId> changed_tunnels;
-  for (const Event& event : context_.output.events) {
-    if (const auto* tunnel_event = std::get_if<TunnelEvent>(&event)) {
-      changed_tunnels.push_back(tunnels_.make_id(tunnel_event->name));
-    }
-  }
+  std::vector<TunnelId> changed_tunnels = tunnels_.take_changes();
   for (const HopChange& change : hops_.take_changes()) {
     if (change.is_head_end) {
       changed_tunnels.push_back(change.tunnel);

@@ -14,8 +14,7 @@ class ForwardingTable {
  public:
   // Requires that `signaling` has no hop yet.
   ForwardingTable(Context& context, const RouterSettings& settings, const StoredState& stored_state,
-                  std::uint64_t boot_id, const Ledger& ledger, Signaling& signaling,
-                  const TunnelTable& tunnels);
+                  std::uint64_t boot_id, const Ledger& ledger, Signaling& signaling, TunnelTable& tunnels);
 
   // From the first call on, each change is a ForwardingEvent.
   [[nodiscard]] ForwardingView get_view();
@@ -50,7 +49,7 @@ class ForwardingTable {
   const Ledger& ledger_;
   Signaling& signaling_;
   HopTable& hops_;
-  const TunnelTable& tunnels_;
+  TunnelTable& tunnels_;
   LabelRange label_range_;
 
   bool is_publishing_ = false;

@@ -34,6 +34,7 @@ class HeadEnd {
   [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
 
   [[nodiscard]] const TunnelTable& get_table() const { return table_; }
+  [[nodiscard]] TunnelTable& get_table() { return table_; }
 
   void reoptimize_tunnels() { moves_.schedule_reoptimization(); }
   void handle_graph_changes(const GraphChanges& changes);

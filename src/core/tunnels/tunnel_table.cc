@@ -166,6 +166,9 @@ void TunnelTable::record_transition(Tunnel& tunnel, TunnelTransition transition,
 }
 
 void TunnelTable::publish_event(const Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace) {
+  if (records_changes_) {
+    changes_.push_back(tunnel.id);
+  }
   if (!is_publishing_) {
     return;
   }

@@ -55,6 +55,9 @@ class TunnelTable {
   // Publishes the present state of `tunnel`.
   void publish_event(const Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace = {});
   [[nodiscard]] bool is_publishing() const { return is_publishing_; }
+  // From then on, take_changes returns the tunnels of publish_event, also before events start.
+  void start_recording_changes() { records_changes_ = true; }
+  [[nodiscard]] std::vector<TunnelId> take_changes() { return std::exchange(changes_, {}); }
   // The loaded tunnels up to this revision are known to be committed, also before catch-up.
   void set_loaded_commit_index(std::uint64_t index) { loaded_commit_index_ = index; }
   [[nodiscard]] std::uint64_t get_loaded_commit_index() const { return loaded_commit_index_; }
@@ -80,6 +83,8 @@ class TunnelTable {
   std::multimap<TunnelId, TunnelId> named_partners_;
   std::map<TunnelId, std::set<TunnelId>> naming_partners_;
   std::uint64_t loaded_commit_index_ = 0;
+  std::vector<TunnelId> changes_;
+  bool records_changes_ = false;
   bool is_publishing_ = false;
 };
 

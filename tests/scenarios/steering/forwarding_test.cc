@@ -137,8 +137,52 @@ TEST_F(Forwarding, AuditDuringACongestionMoveReportsAStaleEntry) {
       ElementsAre(
           testing::Field(&Violation::message, "the events of b do not add up to its forwarding table"),
           testing::Field(&Violation::message,
-                         "the forwarding tables have 4 entries, but the tunnels' labels pass 3")));
+                         "the forwarding tables have 4 entries of a/video, but its labels pass 3")));
   allow_violations("forwarding table");
+}
+
+TEST_F(Forwarding, AuditBeforeACongestionMoveReportsAnEntryThatTheMoveReplaces) {
+  start_diamond({20ms, 80ms, 80ms, 150ms});
+  get_network().set_output_hook([](const std::string& router, Output& output) {
+    for (Event& event : output.events) {
+      if (auto* change = std::get_if<ForwardingEvent>(&event);
+          change != nullptr && router == "a" && change->entry.out_link == "ab") {
+        change->entry.prefixes.clear();
+      }
+    }
+  });
+  add_tunnel("a/video", video);
+  run_for(10s);
+  get_simulator().schedule_handler(1s, [this] { set_load("bd", 950); });
+  get_network().check_forwarding_tables();
+  EXPECT_THAT(get_path("a/video"), ElementsAre("ac", "cd"));
+  EXPECT_THAT(
+      get_network().get_violations(),
+      testing::Contains(testing::Field(&Violation::message, "the switch of a lacks the prefixes of video")));
+  allow_violations("of a ");
+}
+
+// The LSP of a/video becomes active only after its partner has moved, in a slice that changes none of its
+// hops.
+TEST_F(Forwarding, HeadEndThatIsCatchingUpPublishesALateActivation) {
+  std::vector<ScenarioLink> links = make_diamond();
+  links.push_back({.name = "ae", .metric = 50, .admin_groups = {"red"}});
+  links.push_back({.name = "ed", .metric = 50});
+  start_network(links);
+  get_network().attach_forwarders({1ms, 1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/video",
+             {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.exclude_admin_groups = {"red"}}});
+  add_tunnel("a/partner", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "video"}});
+  get_network().partition_management_network({"a"});
+  restart_router("a");
+  run_for(5s);
+  ASSERT_THAT(follow_labels("video"), Optional(ElementsAre("ab", "bd")));
+
+  cut_link("bd");
+  run_for(5s);
+  EXPECT_THAT(follow_labels("partner"), Optional(ElementsAre("ae", "ed")));
+  EXPECT_THAT(follow_labels("video"), Optional(ElementsAre("ac", "cd")));
+  get_network().partition_management_network({});
 }
 
 TEST_F(Forwarding, SlowForwarderDelaysOnlyOneSetup) {
