@@ -317,12 +317,35 @@ bool HeadEndModel::set_up_path(const ModelSetup& setup, AdmissionLevel level, bo
          signal_path(setup, path->edges, may_preempt);
 }
 
-bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, bool avoids_drains) {
-  const ModelTunnel& tunnel = get_request(setup);
-  std::vector<TunnelIndex> partners = tunnel.partners;
+std::vector<TunnelIndex> HeadEndModel::list_movable_partners(const ModelSetup& setup) const {
+  std::vector<TunnelIndex> partners = get_request(setup).partners;
   std::erase_if(partners, [this](TunnelIndex index) { return model_.get_tunnels()[index].edges.empty(); });
   std::ranges::sort(partners, {}, [this](TunnelIndex index) { return model_.get_tunnels()[index].id; });
   partners.erase(std::ranges::unique(partners).begin(), partners.end());
+  return partners;
+}
+
+std::string HeadEndModel::explain_impossible_swap(const ModelSetup& setup) {
+  const std::vector<TunnelIndex> partners = list_movable_partners(setup);
+  if (partners.empty() || model_.get_tunnels()[setup.index].edges.empty()) {
+    return {};
+  }
+  ModelQuery query(model_, setup.index, get_request(setup), partners);
+  for (const TunnelIndex partner : partners) {
+    query.add_partner_credits(model_.get_tunnels()[partner]);
+  }
+  complete_query(query, setup, AdmissionLevel::kPreempt).allows_credited_drained = false;
+  const std::optional<DiverseSet> set =
+      choose_diverse_set(query.get(), partners, {&setup.index, 1}, /*credits_swapped=*/true);
+  return set && !set->partner_paths.empty()
+             ? describe_impossible_swap(
+                   model_.get_tunnels()[partners[set->partner_paths.front().first]].view->name)
+             : std::string();
+}
+
+bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, bool avoids_drains) {
+  const ModelTunnel& tunnel = get_request(setup);
+  const std::vector<TunnelIndex> partners = list_movable_partners(setup);
   if (partners.empty()) {
     return false;
   }
@@ -333,22 +356,35 @@ bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, 
   }
   std::optional<DiverseSet> set = choose_diverse_set(query, partners);
   if (!set) {  // The partners may move first, which frees their bandwidth.
+    ModelQuery credited(model_, setup.index, tunnel, partners);
+    complete_query(credited, setup, level).allows_drained = query.allows_drained;
     for (const TunnelIndex partner : partners) {
-      model_query.add_partner_credits(model_.get_tunnels()[partner]);
+      credited.add_partner_credits(model_.get_tunnels()[partner]);
     }
-    query.allows_credited_drained = false;
-    set = choose_diverse_set(query, partners);
+    credited.get().allows_credited_drained = false;
+    set = choose_diverse_set(credited.get(), partners);
   }
   const auto move_partner = [&](const auto& move) {
     return signal_path({partners[move.first], SetupKind::kPartnerMove}, move.second.edges);
   };
-  return set && std::ranges::all_of(set->partner_paths, move_partner) &&
-         signal_path(setup, set->first.edges, /*may_preempt=*/level == AdmissionLevel::kPreempt);
+  const bool may_preempt = level == AdmissionLevel::kPreempt;
+  if (set) {
+    return std::ranges::all_of(set->partner_paths, move_partner) &&
+           signal_path(setup, set->first.edges, may_preempt);
+  }
+  // In a swap, the partners hold their present paths until the tunnel has its new one.
+  set = model_.get_tunnels()[setup.index].edges.empty()
+            ? std::nullopt
+            : choose_diverse_set(query, partners, {&setup.index, 1});
+  return set && signal_path(setup, set->first.edges, may_preempt) &&
+         std::ranges::all_of(set->partner_paths, move_partner);
 }
 
 // The search for a set returns the first solution, which ties decide, and not the best one.
 std::optional<DiverseSet> HeadEndModel::choose_diverse_set(PathQuery query,
-                                                           std::span<const TunnelIndex> partners) {
+                                                           std::span<const TunnelIndex> partners,
+                                                           std::span<const TunnelIndex> swapped,
+                                                           bool credits_swapped) {
   std::vector<std::span<const EdgeIndex>> present_paths(partners.size());
   std::ranges::transform(partners, present_paths.begin(),
                          [this](TunnelIndex index) { return std::span(model_.get_tunnels()[index].edges); });
@@ -356,9 +392,13 @@ std::optional<DiverseSet> HeadEndModel::choose_diverse_set(PathQuery query,
   std::vector<Exclusions> partner_exclusions(partners.size());
   std::optional<ModelQuery> partner_query;
   const auto make_partner_query = [&](std::size_t index) {
-    PartnerQuery result{partner_query.emplace(model_, partners[index]).get()};
+    partner_query.emplace(model_, partners[index], model_.get_tunnels()[partners[index]], swapped);
+    if (credits_swapped) {
+      partner_query->add_credits(model_.get_tunnels()[swapped.front()]);
+    }
+    PartnerQuery result{partner_query->get()};
     result.query.allows_drained = false;
-    result.query.allows_credited_drained = true;
+    result.query.allows_credited_drained = !credits_swapped;
     result.query.excluded_edges = partner_exclusions[index];
     for (const TunnelIndex other : model_.get_tunnels()[partners[index]].partners) {
       if (const auto match = std::ranges::find(partners, other); match != partners.end()) {

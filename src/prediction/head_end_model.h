@@ -68,6 +68,9 @@ class HeadEndModel {
   void replace_request(TunnelIndex index, const TunnelView& view, bool is_saved = true);
   // Applies the policy of `setup` to `query`.
   PathQuery& complete_query(ModelQuery& query, const ModelSetup& setup, AdmissionLevel level);
+  // For a setup without a path: returns the end of its reason if only bandwidth prevents a swap with
+  // partners.
+  std::string explain_impossible_swap(const ModelSetup& setup);
   // Each of these returns whether the tunnel has a new path.
   bool set_up_path(const ModelSetup& setup, AdmissionLevel level, bool may_move_partners = true);
   // Tries `edges` without a search. With `allows_drained` they may cross further drained elements.
@@ -92,7 +95,12 @@ class HeadEndModel {
   [[nodiscard]] std::size_t get_max_run_count() const;
   void record_shortage() { has_shortage_ = has_had_shortage_ = true; }
   bool move_partners(const ModelSetup& setup, AdmissionLevel level, bool avoids_drains);
-  std::optional<DiverseSet> choose_diverse_set(PathQuery query, std::span<const TunnelIndex> partners);
+  [[nodiscard]] std::vector<TunnelIndex> list_movable_partners(const ModelSetup& setup) const;
+  // The partners may take the present path of the tunnel in `swapped`, and with `credits_swapped` its
+  // bandwidth.
+  std::optional<DiverseSet> choose_diverse_set(PathQuery query, std::span<const TunnelIndex> partners,
+                                               std::span<const TunnelIndex> swapped = {},
+                                               bool credits_swapped = false);
 
   const NetworkModel& initial_;
   NetworkModel model_;

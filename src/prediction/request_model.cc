@@ -453,8 +453,10 @@ Reason RequestModel::explain_failure(const ModelSetup& setup) {
             fmt::format("the database has no router {}", request.view->spec.tail_end)};
   }
   ModelQuery query(model_, setup.index, request);
-  return pomona::explain_failure(head_ends_.get_finder(), head_ends_.get_view(),
-                                 head_ends_.complete_query(query, setup, AdmissionLevel::kPreempt));
+  Reason reason = pomona::explain_failure(head_ends_.get_finder(), head_ends_.get_view(),
+                                          head_ends_.complete_query(query, setup, AdmissionLevel::kPreempt));
+  reason.message += head_ends_.explain_impossible_swap(setup);
+  return reason;
 }
 
 std::map<std::string, std::vector<LinkView>> RequestModel::read_links() {

@@ -27,7 +27,6 @@ ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"
 
 # The triggers of the others are races, so their scripts can pass.
 DETERMINISTIC_BUGS = {
-    "diverse_pair_cannot_swap_paths",
     "lab_apply_waits_for_new_replica_of_later_host",
 }
 # Beyond those of ISOLATION_COMMAND.

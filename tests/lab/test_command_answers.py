@@ -36,11 +36,13 @@ def test_apply_changes_a_tunnel_whose_partner_the_table_releases(ring):
     apply_after_dry_run(ring, "main,r0,r1,1G,0,1,\nbackup,r0,r1,1G,7,1,\n")
 
 
-def test_a_dry_run_refuses_a_pair_that_must_swap_sides(create_lab):
+@pytest.mark.parametrize(("bandwidth_mbps", "expected_status"), [(1000, 0), (6000, 1)])
+def test_a_dry_run_swaps_a_pair_if_the_links_hold_both(create_lab, bandwidth_mbps, expected_status):
     lab = create_lab(make_ring(6))
-    lab.add_tunnel("r0", "main", "r4", 1000)
-    lab.add_tunnel("r0", "backup", "r2", 1000, diverse_from="main")
-    apply_after_dry_run(lab, "main,r0,r3,1G,7,,\nbackup,r0,r4,1G,7,,main\n", expected_status=1)
+    lab.add_tunnel("r0", "main", "r4", bandwidth_mbps)
+    lab.add_tunnel("r0", "backup", "r2", bandwidth_mbps, diverse_from="main")
+    apply_after_dry_run(lab, f"main,r0,r3,{bandwidth_mbps}M,7,,\nbackup,r0,r4,{bandwidth_mbps}M,7,,main\n",
+                        expected_status=expected_status)
 
 
 def test_a_dry_run_counts_what_a_new_partner_frees(ring):
@@ -144,7 +146,7 @@ def test_a_dry_run_moves_a_partner_onto_freed_bandwidth(ring):
     apply_after_dry_run(ring, "first,r0,r1,6G,7,,\nsecond,r0,r1,1G,7,1,first\n", "--prune")
 
 
-def test_a_dry_run_moves_no_partner_onto_the_present_path_of_its_row(create_lab, tmp_path):
+def test_a_dry_run_moves_a_partner_onto_the_present_path_of_its_row(create_lab, tmp_path):
     lab = create_lab(make_topology([make_link(*ends) for ends in ("ab", "bc", "cd", "da", "ac")]))
     lab.add_tunnel("a", "old", "c", 7000)
     lab.run("tunnel", "add", "b/backup", "--to", "c", "--bandwidth", "5G", "--explicit-hops", "a,d,c")
@@ -152,7 +154,7 @@ def test_a_dry_run_moves_no_partner_onto_the_present_path_of_its_row(create_lab,
     path = tmp_path / "shorter.csv"
     path.write_text("name,head_end,tail_end,bandwidth,explicit_hops\nbackup,b,c,5G,a c\nprimary,b,a,2G,\n")
     for options in (["--dry-run"], []):
-        lab.run("apply", path, "--prune", *options, expected_status=1)
+        lab.run("apply", path, "--prune", *options)
 
 
 def test_a_dry_run_counts_deletions_toward_max_tunnels(create_lab):
@@ -271,15 +273,15 @@ def test_apply_repeats_a_row_whose_bandwidth_a_later_wave_releases(star):
 
 
 def test_a_dry_run_previews_a_partner_with_a_new_description_as_unchanged(create_lab, tmp_path):
-    """Every other path of `main` shares an SRLG with the present path of `backup`."""
+    """Every other path of `main` shares an SRLG with the present path of `backup`, and no link holds both."""
     lab = create_lab(make_topology([
         make_link("a", "b", metric=12), make_link("b", "c", metric=12),
         make_link("c", "d", metric=21, srlgs=["duct"]), make_link("d", "a", metric=21, srlgs=["duct"]),
         make_link("a", "d", metric=35)]))
-    lab.add_tunnel("a", "main", "c", 1000)
-    lab.add_tunnel("a", "backup", "d", 1000, diverse_from="main")
+    lab.add_tunnel("a", "main", "c", 6000)
+    lab.add_tunnel("a", "backup", "d", 6000, diverse_from="main")
     path = tmp_path / "described.csv"
-    path.write_text("name,head_end,tail_end,bandwidth,description\nmain,a,c,1G,ticket\nbackup,a,b,1G,\n")
+    path.write_text("name,head_end,tail_end,bandwidth,description\nmain,a,c,6G,ticket\nbackup,a,b,6G,\n")
     for options in (["--dry-run"], []):
         lab.run("apply", path, *options, expected_status=1)
 
@@ -299,7 +301,7 @@ def test_apply_sends_a_decrease_first_whose_path_meets_its_new_constraints(star)
 
 def test_a_dry_run_refuses_no_new_description_for_the_change_of_its_partner(create_lab, tmp_path):
     lab = create_lab(make_ring(6))
-    lab.add_tunnel("r0", "main", "r5", 1000)
+    lab.add_tunnel("r0", "main", "r5", 9500)  # Too much for a swap with `backup`.
     lab.add_tunnel("r0", "backup", "r3", 1000, diverse_from="main")
     lab.add_tunnel("r0", "old", "r2", 9000)
     path = tmp_path / "described.csv"

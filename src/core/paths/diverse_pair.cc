@@ -1,6 +1,7 @@
 #include "core/paths/diverse_pair.h"
 
 #include <absl/container/btree_map.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <deque>
@@ -255,6 +256,14 @@ std::optional<DiverseSet> find_diverse_set(PathFinder& finder, const BandwidthVi
                                            std::span<const std::span<const EdgeIndex>> present_paths,
                                            const std::function<PartnerQuery(std::size_t)>& make_query) {
   return DiverseSetSearch(finder, view, present_paths, make_query).find_set(first);
+}
+
+std::string describe_impossible_swap(std::string_view partner_name) {
+  return fmt::format(
+      "; it could swap paths with {}, but not without an interruption, because the links lack the bandwidth "
+      "for "
+      "both tunnels during the swap: first decrease or delete one of them",
+      partner_name);
 }
 
 }  // namespace pomona

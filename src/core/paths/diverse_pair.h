@@ -36,4 +36,8 @@ std::optional<DiverseSet> find_diverse_set(PathFinder& finder, const BandwidthVi
                                            std::span<const std::span<const EdgeIndex>> present_paths,
                                            const std::function<PartnerQuery(std::size_t)>& make_query);
 
+// Returns the end of the message of a refusal, if a diverse set exists only once the tunnel and its partners
+// have released their present paths.
+std::string describe_impossible_swap(std::string_view partner_name);
+
 }  // namespace pomona

@@ -63,6 +63,21 @@ void DiversityCoordinator::start_partner_moves(Setup& setup) {
   }
 }
 
+void DiversityCoordinator::start_swap(const Setup& setup) {
+  for (const PartnerMove& move : setup.partner_moves) {
+    start_move(move, setup.lsp->id);
+  }
+}
+
+std::vector<Tunnel*> DiversityCoordinator::find_swap_partners(const Lsp& lsp) const {
+  std::vector<Tunnel*> partners =
+      lsp.is_swap ? table_.find_partners(lsp.id.tunnel, lsp.demand->diverse_from) : std::vector<Tunnel*>();
+  std::erase_if(partners, [&](const Tunnel* partner) {
+    return !partner->reroute || partner->reroute->swap_lsp != lsp.id;
+  });
+  return partners;
+}
+
 void DiversityCoordinator::displace_partners(Setup& setup, std::span<const PartnerMove> moves) {
   std::vector<const Tunnel*> partners(moves.size());
   std::ranges::transform(moves, partners.begin(),
@@ -90,9 +105,9 @@ bool DiversityCoordinator::move_partners_back(Setup& setup) {
   return has_started;
 }
 
-void DiversityCoordinator::start_move(const PartnerMove& move) {
+void DiversityCoordinator::start_move(const PartnerMove& move, std::optional<LspId> swap_lsp) {
   queue_.add_setup(*table_.find(move.partner),
-                   {.kind = SetupKind::kPartnerMove, .suggested_route = move.route});
+                   {.kind = SetupKind::kPartnerMove, .suggested_route = move.route, .swap_lsp = swap_lsp});
 }
 
 // A partner that moves twice returns to its first route.
@@ -130,7 +145,8 @@ void DiversityCoordinator::finish_displacement(Setup& setup, const Setup& move) 
 
 bool DiversityCoordinator::is_running(const PartnerMove& move) const {
   const Tunnel* partner = table_.find(move.partner);
-  return partner != nullptr && partner->reroute && partner->reroute->kind == SetupKind::kPartnerMove;
+  return partner != nullptr && partner->reroute && partner->reroute->kind == SetupKind::kPartnerMove &&
+         !partner->reroute->is_in<setup_state::AwaitingSwap>();
 }
 
 bool DiversityCoordinator::is_in_effect(const Displacement& displacement) const {

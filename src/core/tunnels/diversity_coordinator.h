@@ -24,17 +24,21 @@ class DiversityCoordinator : HeadEndPart {
   // These require that the partners are idle. The first is for setup.partner_moves, once setup.lsp is
   // reserved.
   void start_partner_moves(Setup& setup);
+  // For setup.partner_moves, once the Path of setup.lsp is sent. They end in the state AwaitingSwap.
+  void start_swap(const Setup& setup);
   // For a path that needs the bandwidth which `moves` release, or that preempts.
   void displace_partners(Setup& setup, std::span<const PartnerMove> moves);
   // Before a refusal. Returns whether a move has started. After a timeout the partners stay, so that a repeat
   // is faster.
   bool move_partners_back(Setup& setup);
   [[nodiscard]] bool is_running(const PartnerMove& move) const;
+  // Returns the partners whose moves belong to the swap of `lsp`.
+  [[nodiscard]] std::vector<Tunnel*> find_swap_partners(const Lsp& lsp) const;
   // Returns the latest release_time among the partners that are still where `setup` has sent them, if any is.
   [[nodiscard]] std::optional<TimePoint> get_release_time(const Setup& setup) const;
 
  private:
-  void start_move(const PartnerMove& move);
+  void start_move(const PartnerMove& move, std::optional<LspId> swap_lsp = {});
   void start_displacement(Setup& setup, const PartnerMove& move);
   void finish_displacement(Setup& setup, const Setup& move);
   [[nodiscard]] bool is_in_effect(const Displacement& displacement) const;

@@ -33,13 +33,13 @@ Selection PathSelector::select_path(const Setup& setup, SearchCursor cursor) con
     case SearchStage::kUnreserved:
       return select_unreserved_path(setup, /*accepts_drained=*/cursor.index > 0);
     case SearchStage::kUndrainedPartnerMove:
-      return select_partner_moves(setup, cursor.stage, {SearchStage::kUnreserved, 1});
+      return select_partner_moves(setup, cursor, {SearchStage::kUnreserved, 1});
     case SearchStage::kPartnerMove:
-      return select_partner_moves(setup, cursor.stage, skip_to_preemption(setup));
+      return select_partner_moves(setup, cursor, skip_to_preemption(setup));
     case SearchStage::kPreemption:
       return select_preempting_path(setup);
     case SearchStage::kPreemptionWithPartnerMove:
-      return select_partner_moves(setup, cursor.stage, {SearchStage::kExhausted});
+      return select_partner_moves(setup, cursor, {SearchStage::kExhausted});
     case SearchStage::kExplanation:
       return explain_failure(setup, cursor.index);
     case SearchStage::kExhausted:
@@ -53,7 +53,8 @@ Selection PathSelector::select_suggested_path(const Setup& setup) const {
   EdgeList edges =
       ted_.resolve_route(table_.get_own_id(), keeps_path && setup.tunnel->active ? setup.tunnel->active->route
                                                                                  : setup.suggested_route);
-  TunnelQuery query(*this, setup);
+  TunnelQuery query(*this, setup,
+                    setup.swap_lsp ? std::span(&setup.swap_lsp->tunnel, 1) : std::span<const TunnelId>());
   query.level = AdmissionLevel::kIgnoreBandwidth;
   query.allows_drained = setup.get_policy().drain_use == DrainUse::kSavedPath && !keeps_path;
   if (check_path(ted_.get_bandwidth(), query, edges)) {
@@ -110,34 +111,39 @@ Selection PathSelector::select_preempting_path(const Setup& setup) const {
                                                       : SearchStage::kExhausted};
 }
 
-Selection PathSelector::select_partner_moves(const Setup& setup, SearchStage stage,
+// The second step of a stage, with cursor.index 1, searches for a swap.
+Selection PathSelector::select_partner_moves(const Setup& setup, SearchCursor cursor,
                                              SearchCursor next_cursor) const {
   const std::vector<TunnelId> ids = list_movable_partners(setup);
   if (ids.empty()) {
     return next_cursor;
   }
   TunnelQuery query(*this, setup, ids);
-  const bool preempts = stage == SearchStage::kPreemptionWithPartnerMove;
+  const bool preempts = cursor.stage == SearchStage::kPreemptionWithPartnerMove;
   query.level = preempts ? AdmissionLevel::kPreempt : AdmissionLevel::kUnreservedOnly;
-  if (stage == SearchStage::kUndrainedPartnerMove) {
+  if (cursor.stage == SearchStage::kUndrainedPartnerMove) {
     query.allows_drained = query.allows_credited_drained = false;
   }
-  std::optional<DiverseSet> set = search_diverse_set(query, ids);
+  const bool swaps = cursor.index > 0;
+  if (!swaps && setup.tunnel->active) {
+    next_cursor = {cursor.stage, 1};
+  }
+  std::optional<DiverseSet> set =
+      swaps ? search_swap(query, ids, *setup.tunnel) : search_diverse_set(query, ids);
   // A victim could take a partner's new route, so the partners also move before a preemption.
-  const bool must_precede_signaling = !set || preempts;
+  const PartnerOrder order = swaps              ? PartnerOrder::kSwap
+                             : !set || preempts ? PartnerOrder::kBeforePath
+                                                : PartnerOrder::kAfterResv;
   // A request displaces its partners only once. Any other setup waits until the TED shows the last time.
-  if (must_precede_signaling && setup.displacement_time != kNever &&
+  if (order == PartnerOrder::kBeforePath && setup.displacement_time != kNever &&
       (setup.is_request() || get_now() < get_next_displacement_time(setup))) {
     return next_cursor;
   }
-  if (!set) {
-    std::vector<const Tunnel*> holders(ids.size() + (setup.tunnel->active ? 1 : 0), setup.tunnel);
-    std::ranges::transform(ids, holders.begin(), [this](TunnelId id) { return table_.find(id); });
-    const BandwidthView& bandwidth = ted_.get_bandwidth();
+  if (!set && !swaps) {
     bool needs_credit = false;
-    for (const Credit& credit : make_joint_credits(holders, query.priority)) {
+    for (const Credit& credit : make_holder_credits(setup, ids)) {
       query.add_credit(credit);
-      needs_credit |= bandwidth.get_free_mbps(credit.edge) < query.bandwidth_mbps;
+      needs_credit |= ted_.get_bandwidth().get_free_mbps(credit.edge) < query.bandwidth_mbps;
     }
     query.allows_credited_drained = false;
     set = needs_credit ? search_diverse_set(query, ids) : std::nullopt;
@@ -149,8 +155,39 @@ Selection PathSelector::select_partner_moves(const Setup& setup, SearchStage sta
   for (const auto& [index, partner_path] : set->partner_paths) {
     path.partner_moves.push_back({ids[index], ted_.make_route(partner_path.edges)});
   }
-  path.must_precede_signaling = must_precede_signaling;
+  path.partner_order = order;
   return path;
+}
+
+std::vector<Credit> PathSelector::make_holder_credits(const Setup& setup,
+                                                      std::span<const TunnelId> partners) const {
+  std::vector<const Tunnel*> holders(partners.size() + (setup.tunnel->active ? 1 : 0), setup.tunnel);
+  std::ranges::transform(partners, holders.begin(), [this](TunnelId id) { return table_.find(id); });
+  return make_joint_credits(holders, setup.demand->spec.priority);
+}
+
+std::string PathSelector::explain_impossible_swap(const Setup& setup) const {
+  const std::vector<TunnelId> ids = list_movable_partners(setup);
+  if (ids.empty()) {
+    return {};
+  }
+  const Tunnel* tunnel = setup.tunnel;
+  TunnelQuery query(*this, setup, ids);
+  query.level = AdmissionLevel::kPreempt;
+  if (search_swap(query, ids, *tunnel)) {
+    return {};
+  }
+  for (const Credit& credit : make_holder_credits(setup, ids)) {
+    query.add_credit(credit);
+  }
+  query.allows_credited_drained = false;
+  const std::optional<DiverseSet> set =
+      search_diverse_set(query, ids)
+          ? std::nullopt
+          : search_swap(query, ids, *tunnel, make_joint_credits({&tunnel, 1}, kLowestPriority));
+  return set && !set->partner_paths.empty()
+             ? describe_impossible_swap(table_.find(ids[set->partner_paths.front().first])->name)
+             : std::string();
 }
 
 std::vector<TunnelId> PathSelector::list_movable_partners(const Setup& setup) const {
@@ -169,6 +206,32 @@ std::vector<TunnelId> PathSelector::list_movable_partners(const Setup& setup) co
 
 std::optional<DiverseSet> PathSelector::search_diverse_set(const PathQuery& query,
                                                            std::span<const TunnelId> partners) const {
+  return search_partner_paths(query, partners, [this](Tunnel& partner, TunnelQuery& partner_query) {
+    partner_query.exclude_risks(diversity_.get_partner_risks(partner));
+  });
+}
+
+std::optional<DiverseSet> PathSelector::search_swap(const PathQuery& query,
+                                                    std::span<const TunnelId> partners, const Tunnel& tunnel,
+                                                    std::span<const Credit> credits) const {
+  absl::flat_hash_map<TunnelId, Risks> risks;  // A partner may have thousands of partners itself.
+  return search_partner_paths(query, partners, [&](const Tunnel& partner, TunnelQuery& partner_query) {
+    if (const auto [entry, is_new] = risks.try_emplace(partner.id); is_new) {
+      partner_query.add_diversity({&tunnel.id, 1});
+      entry->second = partner_query.get_risks();
+    } else {
+      partner_query.exclude_risks(entry->second);
+    }
+    for (const Credit& credit : credits) {
+      partner_query.add_credit(credit);
+      partner_query.allows_credited_drained = false;
+    }
+  });
+}
+
+std::optional<DiverseSet> PathSelector::search_partner_paths(
+    const PathQuery& query, std::span<const TunnelId> partners,
+    const std::function<void(Tunnel&, TunnelQuery&)>& complete_query) const {
   std::vector<std::span<const EdgeIndex>> present_paths(partners.size());
   std::ranges::transform(partners, present_paths.begin(), [this](TunnelId id) {
     return std::span<const EdgeIndex>(table_.find(id)->active->edges);
@@ -177,8 +240,8 @@ std::optional<DiverseSet> PathSelector::search_diverse_set(const PathQuery& quer
   return find_diverse_set(
       ted_.get_finder(), ted_.get_bandwidth(), query, present_paths, [&](std::size_t index) {
         Tunnel& partner = *table_.find(partners[index]);
-        partner_query.emplace(static_cast<const HeadEndPart&>(*this), partner, *partner.saved)
-            .exclude_risks(diversity_.get_partner_risks(partner));
+        complete_query(
+            partner, partner_query.emplace(static_cast<const HeadEndPart&>(*this), partner, *partner.saved));
         PartnerQuery result{*partner_query};
         for (const Tunnel* other :
              partners.size() > 1 ? table_.find_partners(partner.id) : std::vector<Tunnel*>()) {
@@ -226,6 +289,9 @@ Selection PathSelector::explain_failure(const Setup& setup, std::size_t step_ind
   query.allows_drained = setup.allows_drained();
   query.ignores_pending = setup.round.ignores_pending;
   ExplanationStep step = run_explanation_step(ted_.get_finder(), ted_.get_bandwidth(), query, step_index);
+  if (step.reason && setup.tunnel->active) {
+    step.reason->message += explain_impossible_swap(setup);
+  }
   return step.reason ? Selection(std::move(*step.reason))
                      : SearchCursor{SearchStage::kExplanation, step.next_index};
 }
@@ -260,8 +326,7 @@ SelectedPath PathSelector::make_selected(const Setup& setup, EdgeList edges, Adm
 bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp,
                                 std::span<const TunnelId> ignored) const {
   TunnelQuery query(*this, tunnel, *lsp.demand);
-  // An attempt that is not diverse from an active LSP is the one to fail.
-  query.add_diversity(ignored, /*includes_pending_lsps=*/&lsp != tunnel.find_lsp(LspRole::kActive));
+  query.add_diversity_of_lsp(lsp, ignored);
   return may_keep_lsp(query, lsp);
 }
 

@@ -11,14 +11,19 @@
 
 namespace pomona {
 
+enum class PartnerOrder : std::uint8_t {
+  kAfterResv,
+  kBeforePath,  // The path preempts, or needs the partners' bandwidth.
+  kSwap,        // The partners need the tunnel's present path, so all new LSPs are activated in one step.
+};
+
 struct SelectedPath {
   EdgeList edges;
   ReserveMode admission = ReserveMode::kUnreservedOnly;
   bool is_head_end_routed = false;
   std::uint32_t detour_budget = 0;
   std::vector<PartnerMove> partner_moves;  // The path is diverse once they are done.
-  bool must_precede_signaling =
-      false;  // The partners move first: the path preempts, or needs their bandwidth.
+  PartnerOrder partner_order = PartnerOrder::kAfterResv;
 };
 
 struct NoPath {};
@@ -82,14 +87,26 @@ class PathSelector : HeadEndPart {
   [[nodiscard]] Selection select_suggested_path(const Setup& setup) const;
   [[nodiscard]] Selection select_unreserved_path(const Setup& setup, bool accepts_drained) const;
   [[nodiscard]] Selection select_preempting_path(const Setup& setup) const;
-  [[nodiscard]] Selection select_partner_moves(const Setup& setup, SearchStage stage,
+  [[nodiscard]] Selection select_partner_moves(const Setup& setup, SearchCursor cursor,
                                                SearchCursor next_cursor) const;
+  // Returns a sentence for the reason of `setup` if only its bandwidth prevents a swap, or else nothing.
+  [[nodiscard]] std::string explain_impossible_swap(const Setup& setup) const;
   [[nodiscard]] Selection explain_failure(const Setup& setup, std::size_t step_index) const;
   [[nodiscard]] SearchCursor skip_to_preemption(const Setup& setup) const;
   // Returns the partners that `setup` may move now, in ascending order.
   [[nodiscard]] std::vector<TunnelId> list_movable_partners(const Setup& setup) const;
   [[nodiscard]] std::optional<DiverseSet> search_diverse_set(const PathQuery& query,
                                                              std::span<const TunnelId> partners) const;
+  // The partners may share risks with the LSPs of `tunnel`, and get `credits`.
+  [[nodiscard]] std::optional<DiverseSet> search_swap(const PathQuery& query,
+                                                      std::span<const TunnelId> partners,
+                                                      const Tunnel& tunnel,
+                                                      std::span<const Credit> credits = {}) const;
+  [[nodiscard]] std::optional<DiverseSet> search_partner_paths(
+      const PathQuery& query, std::span<const TunnelId> partners,
+      const std::function<void(Tunnel&, TunnelQuery&)>& complete_query) const;
+  [[nodiscard]] std::vector<Credit> make_holder_credits(const Setup& setup,
+                                                        std::span<const TunnelId> partners) const;
   [[nodiscard]] std::optional<Path> search_path(const Setup& setup, const PathQuery& query) const;
   [[nodiscard]] bool may_keep_lsp(PathQuery& query, const Lsp& lsp) const;
   [[nodiscard]] bool fits_empty_network(const PathQuery& query) const;

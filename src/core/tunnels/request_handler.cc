@@ -376,6 +376,7 @@ void RequestHandler::finish_commit(const PendingCommit& commit) {
   }
   operation.revision = commit.index;
   Tunnel& tunnel = *table_.find(id);
+  lifecycle_.release_broken_swap(tunnel);
   if (operation.needs_lsp && !tunnel.uncommitted && !operation.failure) {
     // The new LSP is gone. Clients see the change once another one is up.
     if (!operation.request) {

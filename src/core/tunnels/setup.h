@@ -32,6 +32,7 @@ struct Lsp {
   bool is_repairable = false;
   std::uint64_t delay_digest = 0;        // Of the declared delays for which its age limits were assigned.
   TimePoint limit_update_time = kNever;  // When to assign the age limits once more.
+  bool is_swap = false;  // It is diverse only from the LSPs that its partners activate in the same step.
 };
 
 // By this time after a ledger changed, every TED shows it: the change waits up to one pacing interval for its
@@ -62,6 +63,7 @@ struct SetupGoal {
   RouteSource route_source = RouteSource::kOther;
   std::vector<LinkId> links_to_leave;  // For a move that link owners asked for.
   std::vector<LinkId> links_to_avoid;  // In both directions, because they are being removed.
+  std::optional<LspId> swap_lsp;       // For a partner's move that is activated together with that LSP.
   bool is_preview = false;
 
   [[nodiscard]] const SetupPolicy& get_policy() const { return get_setup_policy(kind); }
@@ -130,13 +132,15 @@ struct AwaitingMove {};  // A request lets the move of its tunnel finish, and th
 struct Backoff {};       // For a random time, after attempts that have failed.
 struct HoldDown {};      // For a fixed time, in which other tunnels have the first claim on the bandwidth.
 
+struct AwaitingSwap {};  // Setup::lsp is reserved, and waits for the activation of Setup::swap_lsp.
+
 // For the TED to improve.
 struct Blocked {
   bool needs_topology_change = false;  // No free bandwidth would give the setup a path.
 };
 
 using Variant = std::variant<Queued, Signaling, AwaitingLedgerReports, AwaitingPartner, AwaitingMove, Backoff,
-                             HoldDown, Blocked>;
+                             HoldDown, AwaitingSwap, Blocked>;
 
 }  // namespace setup_state
 

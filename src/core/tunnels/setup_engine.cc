@@ -32,9 +32,34 @@ bool may_change_path(const Tunnel* tunnel) {
 
 void SetupEngine::cancel_setup(Setup* setup) {
   if (setup != nullptr) {
-    signaler_.release_lsp(*setup);
+    release_lsp(*setup);
     finish_setup(*setup);
   }
+}
+
+void SetupEngine::release_lsp(Setup& setup) {
+  if (setup.lsp) {
+    cancel_swap(*setup.lsp);
+  }
+  signaler_.release_lsp(setup);
+}
+
+void SetupEngine::cancel_swap(const Lsp& lsp) {
+  for (const Tunnel* partner : diversity_.find_swap_partners(lsp)) {
+    signaler_.release_lsp(*partner->reroute);
+    finish_setup(*partner->reroute);
+  }
+}
+
+std::vector<SetupResult> SetupEngine::finish_swap(const Lsp& lsp) {
+  std::vector<SetupResult> results;
+  for (const Tunnel* partner : diversity_.find_swap_partners(lsp)) {
+    if (partner->is_ready_to_swap(lsp.id)) {
+      results.push_back(finish_setup(*partner->reroute));
+    }
+  }
+  cancel_swap(lsp);
+  return results;
 }
 
 SetupResult SetupEngine::finish_setup(Setup& setup, std::optional<Reason> reason) {
@@ -76,15 +101,20 @@ std::optional<SetupResult> SetupEngine::handle_resv(Setup& setup, ResvMessage re
 // the LSP is reserved, so a request that is refused has moved no partner.
 std::optional<SetupResult> SetupEngine::check_reserved_lsp(Setup& setup) {
   if (selector_.is_permitted(*setup.tunnel, *setup.lsp)) {
-    return finish_setup(setup);
+    if (!setup.swap_lsp) {
+      return finish_setup(setup);
+    }
+    queue_.set_state(setup, setup_state::AwaitingSwap{});
+    diversity_.wake_partners(*setup.tunnel);
+    return std::nullopt;
   }
   std::vector<TunnelId> ids(setup.partner_moves.size());
   std::ranges::transform(setup.partner_moves, ids.begin(), &PartnerMove::partner);
   const auto is_idle = [this](TunnelId id) {
     return table_.find(id) != nullptr && table_.find(id)->is_idle();
   };
-  if (setup.is_in<setup_state::Signaling>() && !ids.empty() && std::ranges::all_of(ids, is_idle) &&
-      selector_.is_permitted(*setup.tunnel, *setup.lsp, ids)) {
+  if (setup.is_in<setup_state::Signaling>() && !setup.lsp->is_swap && !ids.empty() &&
+      std::ranges::all_of(ids, is_idle) && selector_.is_permitted(*setup.tunnel, *setup.lsp, ids)) {
     diversity_.start_partner_moves(setup);
   }
   if (std::ranges::any_of(setup.partner_moves,
@@ -168,7 +198,7 @@ void SetupEngine::handle_selected_path(Setup& setup, SelectedPath path) {
     prepare_preemption(setup, path);
   } else if (preempts && is_too_late) {
     queue_.set_state(setup, setup_state::HoldDown{}, get_now() + settings_.timers.request_timeout);
-  } else if (path.must_precede_signaling) {
+  } else if (path.partner_order == PartnerOrder::kBeforePath) {
     displace_partners(setup, path);
   } else if ((!preempts && !confirms_drain) ||
              !await_ledger_reports(setup,
@@ -187,7 +217,7 @@ void SetupEngine::prepare_preemption(Setup& setup, const SelectedPath& path) {
   const TimePoint query_time = setup.preempt_from - 2 * (ted_.measure_path(path.edges).delay + move_delay);
   if (get_now() < query_time) {
     block_setup(setup, query_time);
-  } else if (path.must_precede_signaling) {
+  } else if (path.partner_order == PartnerOrder::kBeforePath) {
     displace_partners(setup, path);
   } else if (!await_ledger_reports(setup, LedgerQueryReason::kOutage)) {
     queue_.set_state(setup, setup_state::Blocked{}, setup.preempt_from);
@@ -353,7 +383,7 @@ void SetupEngine::block_setup(Setup& setup, TimePoint wake_time, setup_state::Bl
 }
 
 void SetupEngine::retry_setup(Setup& setup) {
-  signaler_.release_lsp(setup);
+  release_lsp(setup);
   if (setup.is_request() && setup.deadline <= get_now()) {
     setup.round.confirmation_start = kNever;
   }

@@ -29,6 +29,14 @@ class SetupEngine : HeadEndPart {
 
   // Ends `setup` unless it is null, and tears down its LSP.
   void cancel_setup(Setup* setup);
+  // Ends the partners' moves that wait for `lsp`, which will not be activated.
+  void cancel_swap(const Lsp& lsp);
+  // Ends those moves, and returns the reserved ones with their LSPs.
+  [[nodiscard]] std::vector<SetupResult> finish_swap(const Lsp& lsp);
+  // Whether the partners of the reserved `lsp` still hold the LSPs that make it diverse, if it needs any.
+  [[nodiscard]] bool is_swap_intact(const Tunnel& tunnel, const Lsp& lsp) const {
+    return !lsp.is_swap || selector_.is_permitted(tunnel, lsp);
+  }
   // Requires SetupQueue::has_due_step().
   [[nodiscard]] std::optional<SetupResult> run_next_step();
   [[nodiscard]] std::optional<SetupResult> handle_resv(Setup& setup, ResvMessage resv);
@@ -41,6 +49,7 @@ class SetupEngine : HeadEndPart {
   }
 
  private:
+  void release_lsp(Setup& setup);
   SetupResult finish_setup(Setup& setup, std::optional<Reason> reason = {});
   [[nodiscard]] std::optional<SetupResult> check_reserved_lsp(Setup& setup);
   [[nodiscard]] std::optional<SetupResult> run_search_step(Setup& setup, SearchCursor cursor);

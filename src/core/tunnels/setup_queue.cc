@@ -92,7 +92,7 @@ void SetupQueue::set_state(Setup& setup, setup_state::Variant state, TimePoint t
   const auto* queued = std::get_if<Queued>(&setup.state);
   const bool is_signaling = setup.is_in<setup_state::Signaling>();
   POMONA_CHECK(queued != nullptr || setup.is_in<setup_state::AwaitingPartner>() ||
-                   is_signaling == setup.lsp.has_value(),
+                   setup.is_in<setup_state::AwaitingSwap>() || is_signaling == setup.lsp.has_value(),
                "the setup of tunnel {} enters state {} with lsp={}", setup.tunnel->name, setup.state.index(),
                setup.lsp.has_value());
   setup.needs_search =

@@ -37,6 +37,7 @@ void SetupSignaler::send_path(Setup& setup, SelectedPath path) {
                ted_.make_route(path.edges),
                !path.is_head_end_routed,
                ted_.compute_delay_digest(path.edges)};
+  setup.lsp->is_swap = path.partner_order == PartnerOrder::kSwap;
   ++attempt_count_;
   setup.trace.queueing = setup.trace.attempt_count++ == 0 ? get_now() - setup.started : setup.trace.queueing;
   setup.trace.used_plan =
@@ -49,6 +50,9 @@ void SetupSignaler::send_path(Setup& setup, SelectedPath path) {
   diversity_.handle_lsp_added(tunnel);
   queue_.set_state(setup, setup_state::Signaling{path.admission, std::move(pending_edges)}, timer);
   signaling_.start_setup(make_path_message(setup, path));
+  if (setup.lsp->is_swap) {
+    diversity_.start_swap(setup);
+  }
 }
 
 // At worst, a Resv waits for the victims of one link after the other. After a timeout, the TED may have

@@ -87,6 +87,10 @@ struct Tunnel {
     return state.get_kind() == tunnel_state::Kind::kTeardownPending;
   }
   [[nodiscard]] bool is_moving() const { return reroute && reroute->is_move(); }
+  // Whether its move has reserved an LSP that is activated together with `lsp` of a partner.
+  [[nodiscard]] bool is_ready_to_swap(LspId lsp) const {
+    return reroute && reroute->swap_lsp == lsp && reroute->is_in<setup_state::AwaitingSwap>();
+  }
   // Whether it can move, and no other LSP is on its way.
   [[nodiscard]] bool is_idle() const { return can_move() && !uncommitted && !(change && change->lsp); }
 

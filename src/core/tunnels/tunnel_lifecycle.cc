@@ -90,12 +90,19 @@ void TunnelLifecycle::report_saved_change(Tunnel& tunnel, std::string message) {
 void TunnelLifecycle::release_change(Tunnel& tunnel) {
   engine_.cancel_setup(tunnel.change.get());
   if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
+    engine_.cancel_swap(*lsp);
     signaling_.tear_down(lsp->id);
     tunnel.released.add_lsp(*lsp, get_now(), settings_.timers);
     diversity_.wake_partners(tunnel);
   }
   table_.update_diversity(tunnel);
   reviews_.due.insert(tunnel.id);
+}
+
+void TunnelLifecycle::release_broken_swap(Tunnel& tunnel) {
+  if (tunnel.uncommitted && !engine_.is_swap_intact(tunnel, *tunnel.uncommitted)) {
+    release_change(tunnel);
+  }
 }
 
 void TunnelLifecycle::remove_tunnel(TunnelId id) {
@@ -231,6 +238,15 @@ void TunnelLifecycle::restart_restoration(Tunnel& tunnel, Route route, TimePoint
 
 // Make-before-break (RFC 3209 section 2.5): the old LSP is torn down only now that the new one is up.
 void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace) {
+  const std::vector<SetupResult> swap_moves = engine_.finish_swap(lsp);
+  replace_active(tunnel, std::move(lsp), cause, trace);
+  for (const SetupResult& move : swap_moves) {
+    Setup& setup = *move.setup;
+    replace_active(*setup.tunnel, std::move(*setup.lsp), setup.get_policy().cause, setup.trace);
+  }
+}
+
+void TunnelLifecycle::replace_active(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace) {
   if (const auto* pending = tunnel.state.find<TeardownPending>()) {
     take_down(tunnel,
               pending->loss);  // Reads have shown the tunnel down, so its events and its history must too.

@@ -33,11 +33,14 @@ class TunnelLifecycle : HeadEndPart {
   void report_saved_change(Tunnel& tunnel, std::string message);
   // Ends the setup and the LSP of a client's request.
   void release_change(Tunnel& tunnel);
+  // The same if a partner has lost the LSP that it must activate together with tunnel.uncommitted.
+  void release_broken_swap(Tunnel& tunnel);
   // Erases the tunnel from the table.
   void remove_tunnel(TunnelId id);
 
   // Reports the tunnel up on `lsp`, which every hop has admitted for tunnel.saved. It replaces the active
-  // LSP, and ends a restoration or a move that is still running.
+  // LSP, and ends a restoration or a move that is still running. The partners of a swap switch in the same
+  // step.
   void activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace);
   // Requires an active LSP that awaits no repair or teardown.
   void await_repair(Tunnel& tunnel, EdgeIndex edge, TimePoint deadline);
@@ -70,6 +73,7 @@ class TunnelLifecycle : HeadEndPart {
   void take_down(Tunnel& tunnel, LspLoss loss, LastPath last_path);
   // Ends the move, if any, that would replace an unconfirmed LSP.
   void cancel_replacement(Tunnel& tunnel);
+  void replace_active(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace);
   void record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace);
   void release_active(Tunnel& tunnel, ChangeCause cause);
 

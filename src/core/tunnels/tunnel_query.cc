@@ -128,12 +128,25 @@ void TunnelQuery::require_diversity(const Lsp& lsp) {
   diverse_srlgs = risks_.srlgs;
 }
 
-void TunnelQuery::add_diversity(std::span<const TunnelId> ignored, bool includes_pending_lsps) {
+void TunnelQuery::add_diversity(std::span<const TunnelId> ignored) {
   for (const Tunnel* partner : find_partners()) {
-    partner->for_each_lsp([&](const Lsp& lsp, LspRole role) {
+    if (!std::ranges::binary_search(ignored, partner->id)) {
+      partner->for_each_lsp([&](const Lsp& lsp, LspRole /*role*/) { require_diversity(lsp); });
+    }
+  }
+}
+
+// An attempt that is not diverse from an active LSP is the one to fail.
+void TunnelQuery::add_diversity_of_lsp(const Lsp& lsp, std::span<const TunnelId> ignored) {
+  const bool is_active = &lsp == tunnel_.find_lsp(LspRole::kActive);
+  const std::optional<LspId> swap_lsp =
+      &lsp == tunnel_.find_lsp(LspRole::kReroute) ? tunnel_.reroute->swap_lsp : std::nullopt;
+  for (const Tunnel* partner : find_partners()) {
+    const bool swaps = partner->is_ready_to_swap(lsp.id) || (swap_lsp && swap_lsp->tunnel == partner->id);
+    partner->for_each_lsp([&](const Lsp& other, LspRole role) {
       if (!std::ranges::binary_search(ignored, partner->id) &&
-          (includes_pending_lsps || role == LspRole::kActive)) {
-        require_diversity(lsp);
+          (role == LspRole::kActive ? !swaps : !is_active)) {
+        require_diversity(other);
       }
     });
   }

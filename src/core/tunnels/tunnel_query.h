@@ -29,7 +29,9 @@ class TunnelQuery : HeadEndPart, public PathQuery {
   // Excludes the links and SRLGs of `lsp`, which is a partner's, if it must be diverse from this tunnel.
   void require_diversity(const Lsp& lsp);
   // The same for all LSPs of all partners but `ignored`, which is sorted.
-  void add_diversity(std::span<const TunnelId> ignored = {}, bool includes_pending_lsps = true);
+  void add_diversity(std::span<const TunnelId> ignored = {});
+  // The same for the LSPs that can be active at the same time as the tunnel's own `lsp`.
+  void add_diversity_of_lsp(const Lsp& lsp, std::span<const TunnelId> ignored);
 
  private:
   const Tunnel& tunnel_;

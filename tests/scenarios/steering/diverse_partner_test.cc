@@ -215,8 +215,19 @@ TEST_F(SeveralPartners, GetPathsThatFitTogether) {
   expect_primary_over_y();
 }
 
+TEST_F(SeveralPartners, AllSwapIfOnlyThePresentPathHoldsThem) {
+  start_with_backups({400, 400}, 100);
+
+  add_tunnel("a/primary", primary);
+
+  expect_primary_over_y();
+}
+
 TEST_F(SeveralPartners, NoneMovesIfTheyDoNotAllFitElsewhere) {
-  start_with_backups({250, 250});
+  start_with_backups({250, 250}, 100);
+  add_tunnel("b/bulk",
+             {.tail_end = "t", .bandwidth_mbps = 800, .priority = 0, .constraints = {.max_hops = 1}});
+  wait_for_convergence();
 
   EXPECT_EQ(get_outcome(put_tunnel("a/primary", primary)), "refused: diversity");
 
@@ -387,6 +398,105 @@ TEST_F(MergedRisks, MoveThePartnerOfATunnelThatFitsNowhereElse) {
   EXPECT_THAT(get_path("a/primary"), ElementsAre("ab3"));
   EXPECT_EQ(get_down_count("a/backup") + get_down_count("a/primary"), 0);
   set_srlgs({});
+}
+
+// "primary" is on "ab" and "backup" on the only other path, which "primary" must take to avoid "leased".
+class SwappingPartners : public Scenario {
+ protected:
+  void start_with_pair(Mbps primary_mbps, Mbps backup_mbps) {
+    start_network({{.name = "ab", .admin_groups = {"leased"}}, {"ac"}, {"cb"}});
+    primary.bandwidth_mbps = primary_mbps;
+    add_tunnel("a/primary", primary);
+    add_tunnel("a/backup",
+               {.tail_end = "b", .bandwidth_mbps = backup_mbps, .constraints = {.diverse_from = "primary"}});
+    wait_for_convergence();
+    primary.constraints.exclude_admin_groups = {"leased"};
+  }
+
+  void expect_paths(const LinkNames& primary_path, const LinkNames& backup_path) {
+    EXPECT_EQ(get_path("a/primary"), primary_path);
+    EXPECT_EQ(get_path("a/backup"), backup_path);
+    EXPECT_EQ(get_down_count("a/primary") + get_down_count("a/backup"), 0);
+  }
+
+  TunnelSpec primary{.tail_end = "b", .priority = 0};
+};
+
+TEST_F(SwappingPartners, SwitchInOneStepForAChange) {
+  start_with_pair(500, 500);
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"primary", primary})), "ok");
+  EXPECT_EQ(get_outcome(put_tunnel("a/primary", primary)), "ok");
+
+  expect_paths({"ac", "cb"}, {"ab"});
+}
+
+TEST_F(SwappingPartners, SwitchForAChangeThatPreempts) {
+  start_with_pair(300, 100);
+  add_tunnel("c/bulk", {.tail_end = "b", .bandwidth_mbps = 900, .constraints = {.max_hops = 1}});
+  wait_for_convergence();
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/primary", primary)), "ok");
+
+  expect_paths({"ac", "cb"}, {"ab"});
+}
+
+TEST_F(SwappingPartners, SwitchWhenAReloadBreaksAConstraint) {
+  start_with_pair(100, 100);
+  ASSERT_EQ(get_outcome(put_tunnel("a/primary", primary)), "ok");
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.admin_groups = {}; })), "ok");
+
+  ASSERT_EQ(get_outcome(reconfigure_link("cb", [](LinkSettings& link) { link.admin_groups = {"leased"}; })),
+            "ok");
+  run_for(1s);
+
+  expect_paths({"ab"}, {"ac", "cb"});
+  std::ignore = reconfigure_link("cb", [](LinkSettings& link) { link.admin_groups = {}; });
+}
+
+TEST_F(SwappingPartners, RefusalNamesTheInterruptionIfALinkCannotHoldBoth) {
+  primary.priority = kLowestPriority;
+  start_with_pair(600, 600);
+
+  for (const Reply& reply :
+       {run_command("a", PreviewTunnel{"primary", primary}), put_tunnel("a/primary", primary)}) {
+    ASSERT_FALSE(reply);
+    EXPECT_EQ(reply.error().code, ErrorCode::kRefused);
+    EXPECT_THAT(reply.error().message,
+                testing::HasSubstr("could swap paths with backup, but not without an interruption"));
+  }
+  expect_paths({"ab"}, {"ac", "cb"});
+}
+
+TEST_F(SwappingPartners, StayAndReleaseTheirNewPathsIfTheCommitTimesOut) {
+  start_with_pair(100, 200);
+  get_network().set_disk_health("a", DiskHealth::kStalled);
+  const PendingReply reply = submit_put("a/primary", primary);
+  run_for(100ms);
+  EXPECT_EQ(get_link("ab").reserved_mbps, 300);
+
+  EXPECT_FALSE(wait_for_reply(reply));
+  run_for(100ms);
+
+  expect_paths({"ab"}, {"ac", "cb"});
+  EXPECT_EQ(get_link("ab").reserved_mbps, 100);
+  get_network().set_disk_health("a", DiskHealth::kHealthy);
+}
+
+TEST_F(SwappingPartners, StayDiverseIfThePartnerLosesItsNewPathDuringTheCommit) {
+  primary.priority = 3;
+  start_with_pair(100, 200);
+  get_network().set_disk_health("a", DiskHealth::kStalled);
+  const PendingReply reply = submit_put("a/primary", primary);
+  run_for(100ms);
+  cut_link("ab");
+  run_for(100ms);
+
+  get_network().set_disk_health("a", DiskHealth::kHealthy);
+  std::ignore = wait_for_reply(reply);
+
+  EXPECT_FALSE(get_tunnel("a/primary").is_up);
+  EXPECT_THAT(get_path("a/backup"), ElementsAre("ac", "cb"));
 }
 
 using LeavingPartner = Scenario;

@@ -189,14 +189,14 @@ TEST_F(DryRuns, DownTunnelOfAnotherHeadEndGetsFreedBandwidthBeforeANewRow) {
 
 TEST_F(DryRuns, PrimaryCannotMoveOntoThePathOfItsSecondBackup) {
   start_network({{"ab"}, {"be"}, {.name = "ac", .metric = 20}, {"ce"}, {.name = "ad", .metric = 30}, {"de"}});
-  TunnelSpec primary{.tail_end = "e", .bandwidth_mbps = 100};
+  TunnelSpec primary{.tail_end = "e", .bandwidth_mbps = 920};
   TunnelSpec backup{.tail_end = "e", .bandwidth_mbps = 100, .constraints = {.diverse_from = "primary"}};
   TunnelSpec spare = backup;
   spare.constraints.explicit_hops = {{"d"}};
   add_tunnel("a/primary", primary);
   add_tunnel("a/backup", backup);
   add_tunnel("a/spare", spare);
-  primary.bandwidth_mbps = 200;
+  primary.bandwidth_mbps = 950;  // Too much for a swap with "backup".
   backup.constraints.explicit_hops = {{"b"}};
 
   EXPECT_THAT(compare_runs({{"primary", "a", primary}, {"backup", "a", backup}}).verdicts,
