@@ -28,8 +28,9 @@ void LedgerQueries::request_report(EdgeIndex edge, TimePoint since) {
   const TimePoint now = context_.now.monotonic;
   if (next_sweep_time_ <= now) {
     next_sweep_time_ = now + kQueryStateLifetime;
-    std::erase_if(edges_,
-                  [now](const auto& entry) { return entry.second.query_time + kQueryStateLifetime < now; });
+    std::erase_if(edges_, [now](const auto& entry) {
+      return std::max(entry.second.query_time, entry.second.notice_time) + kQueryStateLifetime < now;
+    });
   }
   const EdgeKey key = make_key(edge);
   EdgeState& state = edges_[key];
@@ -77,6 +78,18 @@ TimePoint LedgerQueries::get_unanswered_since(EdgeIndex edge) const {
 const LedgerReport* LedgerQueries::find_report(EdgeIndex edge, TimePoint since) const {
   const auto entry = edges_.find(make_key(edge));
   return entry != edges_.end() && entry->second.report.query_time >= since ? &entry->second.report : nullptr;
+}
+
+void LedgerQueries::record_notice(EdgeIndex edge, Mbps free_mbps) {
+  EdgeState& state = edges_[make_key(edge)];
+  state.notice_time = context_.now.monotonic;
+  state.notice_free_mbps = free_mbps;
+}
+
+bool LedgerQueries::is_full_by_notice(EdgeIndex edge, TimePoint since, Mbps bandwidth_mbps) const {
+  const auto entry = edges_.find(make_key(edge));
+  return entry != edges_.end() && entry->second.notice_time >= since &&
+         entry->second.notice_free_mbps < bandwidth_mbps;
 }
 
 std::uint64_t LedgerQueries::compute_topology_digest(EdgeIndex edge) const {

@@ -62,6 +62,11 @@ class LedgerQueries {
   // links.
   [[nodiscard]] std::uint64_t compute_topology_digest(EdgeIndex edge) const;
 
+  // A preemption notice has brought the free bandwidth of `edge` from its owner, without a query.
+  void record_notice(EdgeIndex edge, Mbps free_mbps);
+  // Whether such a notice, which has arrived at `since` or later, shows no room for `bandwidth_mbps`.
+  [[nodiscard]] bool is_full_by_notice(EdgeIndex edge, TimePoint since, Mbps bandwidth_mbps) const;
+
   void handle_query(const wire::LedgerQuery& query);
   // Returns the edges that have a new report.
   [[nodiscard]] std::vector<EdgeIndex> handle_reply(const wire::LedgerReply& reply);
@@ -73,6 +78,8 @@ class LedgerQueries {
     TimePoint query_time = TimePoint::min();
     TimePoint unanswered_since = kNever;  // The first query after the last reply.
     LedgerReport report;
+    TimePoint notice_time = TimePoint::min();
+    Mbps notice_free_mbps = 0;
   };
 
   [[nodiscard]] EdgeKey make_key(EdgeIndex edge) const;

@@ -108,7 +108,9 @@ bool is_valid_route_update(const wire::RouteUpdate& update, LinkId link) {
 }
 
 bool is_valid_notice(const wire::Notice& notice) {
-  return !notice.has_preemptor() || is_valid_tunnel_name(notice.preemptor());
+  return (!notice.has_preemptor() || is_valid_tunnel_name(notice.preemptor())) &&
+         notice.full_links_size() == notice.free_mbps_size() &&
+         std::cmp_less_equal(notice.full_links_size(), kMaxNoticeSampleCount);
 }
 
 bool is_valid_probe(const wire::Probe& probe) {
@@ -350,13 +352,21 @@ void encode_message(const NoticeMessage& message, wire::Notice& encoded) {
   if (!message.preemptor.name.empty()) {
     encode_name(message.preemptor, *encoded.mutable_preemptor());
   }
+  for (const LinkSample& sample : message.full_links) {
+    encoded.add_full_links(to_integer(sample.link));
+    encoded.add_free_mbps(static_cast<std::uint32_t>(sample.free_mbps));
+  }
 }
 
 NoticeMessage decode_message(const wire::Notice& encoded) {
-  return {.lsp = decode_lsp(encoded),
-          .kind = static_cast<NoticeKind>(encoded.kind()),
-          .link = LinkId{encoded.link()},
-          .preemptor = {encoded.preemptor().head_end(), encoded.preemptor().name()}};
+  NoticeMessage message{.lsp = decode_lsp(encoded),
+                        .kind = static_cast<NoticeKind>(encoded.kind()),
+                        .link = LinkId{encoded.link()},
+                        .preemptor = {encoded.preemptor().head_end(), encoded.preemptor().name()}};
+  for (int index = 0; index < encoded.full_links_size(); ++index) {
+    message.full_links.push_back({LinkId{encoded.full_links(index)}, encoded.free_mbps(index)});
+  }
+  return message;
 }
 
 void encode_message(const ProbeMessage& message, wire::Probe& encoded) {

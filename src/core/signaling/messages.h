@@ -132,11 +132,19 @@ enum class NoticeKind : std::uint8_t {
 inline constexpr std::array kMoveNoticeKinds{NoticeKind::kLoadNoiseMove, NoticeKind::kCongestionMove,
                                              NoticeKind::kCapacityChangeMove};
 
+struct LinkSample {
+  LinkId link{};
+  Mbps free_mbps = 0;
+};
+
+inline constexpr std::size_t kMaxNoticeSampleCount = 16;
+
 struct NoticeMessage {
   LspId lsp;
   NoticeKind kind = NoticeKind::kPreempted;
   LinkId link{};
   TunnelName preemptor;
+  std::vector<LinkSample> full_links;  // For a victim: links of the same owner that have no room for it.
 };
 
 struct ProbeHop {

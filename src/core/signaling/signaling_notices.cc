@@ -65,6 +65,7 @@ void Signaling::handle_message(NoticeMessage notice, LinkId link) {
 void Signaling::send_notice(Hop& hop, NoticeMessage notice) {
   if (!hop.open_notice || hop.open_notice->kind != NoticeKind::kPreempted) {
     hop.open_notice = std::make_unique<NoticeMessage>(notice);
+    hop.open_notice->full_links = {};  // They would be outdated in a repetition.
   }
   lifecycle_.send_upstream(hop, std::move(notice));
 }

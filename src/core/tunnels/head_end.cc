@@ -209,6 +209,14 @@ void HeadEnd::handle_message(const NoticeMessage& notice) {
       static_cast<std::size_t>(std::ranges::find(lsp.route, notice.link) - lsp.route.begin());
   const EdgeIndex edge = hop_index < lsp.edges.size() ? lsp.edges[hop_index] : kNoEdge;
   if (notice.kind == NoticeKind::kPreempted) {
+    const Graph& graph = ted_.get_graph();
+    for (const LinkSample& sample : notice.full_links) {
+      if (const EdgeIndex sibling =
+              edge == kNoEdge ? kNoEdge : graph.find_edge(graph.get_edge(edge).from, sample.link);
+          sibling != kNoEdge) {
+        ted_.get_ledger_queries().record_notice(sibling, sample.free_mbps);
+      }
+    }
     handle_lsp_lost(*tunnel, role,
                     {ChangeCause::kPreemption,
                      {ReasonCode::kPreempted,

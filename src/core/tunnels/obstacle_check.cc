@@ -27,7 +27,8 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
   const auto has_confirmed_shortage = [&](EdgeIndex edge) {
     const LedgerReport* report = queries.find_report(edge, since);
     if (report == nullptr) {
-      return false;
+      return query_reason == LedgerQueryReason::kOutage && query.level != AdmissionLevel::kPreempt &&
+             queries.is_full_by_notice(edge, since, query.bandwidth_mbps);
     }
     // Other feedback may have replaced the report in the view.
     const Mbps surplus_mbps =

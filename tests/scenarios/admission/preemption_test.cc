@@ -19,6 +19,33 @@ TEST_F(Preemption, IsNotUsedWhileALongerPathHasRoom) {
   EXPECT_THAT(result.victims, IsEmpty());
 }
 
+// The tunnel of priority N fills link N, and may otherwise use only link N + 1. A round trip takes 900 ms.
+TEST_F(Preemption, CascadeThroughSixPrioritiesConvergesInTime) {
+  std::vector<ScenarioLink> links{{.name = "ac", .capacity_mbps = 9000, .delay = 150ms},
+                                  {.name = "bc", .capacity_mbps = 9000, .delay = 150ms},
+                                  {.name = "cd", .capacity_mbps = 9000, .delay = 150ms},
+                                  {.name = "de", .capacity_mbps = 9000, .delay = 150ms}};
+  std::vector<std::string> srlgs;
+  for (std::uint32_t index = 0; index <= kPriorityCount; ++index) {
+    srlgs.push_back("ef" + std::to_string(index));
+    links.push_back({.name = srlgs.back(), .metric = 10 + index, .srlgs = {srlgs.back()}});
+  }
+  start_network(links);
+  for (Priority priority = 0; priority < kPriorityCount; ++priority) {
+    TunnelSpec spec{.tail_end = "f", .bandwidth_mbps = 800, .priority = priority};
+    std::ranges::copy_if(srlgs, std::back_inserter(spec.constraints.exclude_srlgs), [&](const auto& srlg) {
+      return srlg != srlgs[priority] && srlg != srlgs[priority + 1];
+    });
+    add_tunnel((priority % 2 == 0 ? "a/t" : "b/t") + std::to_string(priority), spec);
+  }
+  wait_for_convergence();
+
+  cut_link("ef2", CutMode::kSilent);
+  wait_for_convergence();
+
+  EXPECT_THAT(get_path("b/t7"), ElementsAre("bc", "cd", "de", "ef8"));
+}
+
 TEST_F(Preemption, TakesTheFewestVictimsOfTheLowestPriority) {
   start_network({{.name = "ab"}, {.name = "bc"}, {.name = "db"}});
   add_tunnel("d/medium", {.tail_end = "c", .bandwidth_mbps = 400, .priority = 4});
