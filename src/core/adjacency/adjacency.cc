@@ -55,7 +55,7 @@ void Adjacency::reconfigure(const LinkSettings& link, const Timers& timers) {
 void Adjacency::open_connection(TimePoint now, std::uint64_t nonce, std::uint64_t boot_id) {
   connection_ = Connection{.lease = Lease(now, {.hold_time = get_handshake_timeout(timers_)}),
                            .pacer = FramePacer(2 * delay_monitor_.get_declared_delay(), nonce),
-                           .nonce = nonce,
+                           .nonce = retained_ ? retained_->nonce : nonce,
                            .boot_id = boot_id};
   delay_monitor_.restart_measurement(nonce);
   // A token bucket passes the first probes at once, and the next one would end this adjacency too.
@@ -139,6 +139,9 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
     // A peer that was damped longer than this end comes up on this reply.
     connection.is_handshake_reply_due = true;
   }
+  if (connection.is_up) {
+    connection.restart.handle_frame(frame);
+  }
   return {};
 }
 
@@ -181,8 +184,8 @@ void Adjacency::record_renewal(TimePoint old_expiry, TimePoint now) {
 }
 
 TimePoint Adjacency::get_expiry() const {
-  if (!connection_) {
-    return kNever;
+  if (retained_ || !connection_) {
+    return retained_ ? retained_->deadline : kNever;
   }
   if (connection_->is_outbound_broken) {
     return connection_->lease.get_expiry();
@@ -216,12 +219,13 @@ bool Adjacency::needs_frame(TimePoint now) const {
 
 TimePoint Adjacency::get_send_time() const {
   return std::min({get_keepalive_time(), connection_->pacer.get_send_time(may_send_payload()),
-                   may_probe_delay() ? delay_monitor_.get_probe_time() : kNever});
+                   may_probe_delay() ? delay_monitor_.get_probe_time() : kNever,
+                   has_restart_notice() ? TimePoint{} : kNever});
 }
 
 bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
   Connection& connection = *connection_;
-  const bool is_keepalive = !has_handshake_message(now);
+  const bool is_keepalive = !has_handshake_message(now) && !has_restart_notice();
   if (!std::exchange(connection.has_sent_hello, true)) {
     wire::Hello& hello = *frame.mutable_hello();
     hello.set_min_version(kMinProtocolVersion);
@@ -249,7 +253,8 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
 
 bool Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
   Connection& connection = *connection_;
-  const bool is_urgent = connection.pacer.finish_frame(frame, now, may_send_payload());
+  bool is_urgent = connection.pacer.finish_frame(frame, now, may_send_payload());
+  is_urgent |= connection.restart.finish_frame(frame, is_signaling_sent());
   // Ages alone can keep a socket full. Other payload then joins them, within the window.
   if (!connection.is_writable) {
     connection.blocked_age_bytes += measure_age_bytes(frame);
@@ -269,7 +274,10 @@ bool Adjacency::is_backlogged() const {
 // Ages also enter a socket that is not writable: the window bounds them, and a keepalive without them would
 // make the evidence a whole interval older.
 SendBudgets Adjacency::get_send_budgets() const {
-  const SendBudgets budgets = is_up() ? connection_->pacer.get_budgets() : SendBudgets{};
+  SendBudgets budgets = is_up() ? connection_->pacer.get_budgets() : SendBudgets{};
+  if (is_peer_restarting()) {
+    budgets.signaling_bytes = budgets.plan_bytes = 0;
+  }
   return may_send_payload() ? budgets : SendBudgets{.age_bytes = budgets.age_bytes};
 }
 
@@ -285,12 +293,12 @@ TimePoint Adjacency::get_keepalive_time() const {
 }
 
 std::uint64_t Adjacency::get_id() const {
-  return is_up() ? compute_id() : 0;
+  return retained_ ? retained_->id : is_up() ? compute_id() : 0;
 }
 
 TimePoint Adjacency::get_next_deadline() const {
   if (!connection_) {
-    return kNever;
+    return get_expiry();
   }
   const bool is_damped = connection_->peer_nonce && !connection_->has_sent_ready;
   return std::min({get_expiry(), is_damped ? damper_.get_release_time() : kNever, get_send_time()});

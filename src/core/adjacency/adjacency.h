@@ -11,6 +11,7 @@
 #include "core/adjacency/flap_damper.h"
 #include "core/adjacency/frame_pacer.h"
 #include "core/adjacency/lease.h"
+#include "core/adjacency/restart_handshake.h"
 #include "core/model/identifiers.h"
 #include "core/model/overload_policy.h"
 #include "core/wire/frame.pb.h"
@@ -62,7 +63,7 @@ class Adjacency {
   // so that the peer gets this end's hello and reports the cause too.
   [[nodiscard]] bool is_peer_incompatible() const { return connection_ && connection_->is_peer_incompatible; }
   [[nodiscard]] SendBudgets get_send_budgets() const;
-  // Returns 0 unless the adjacency is up.
+  // Returns 0 unless the adjacency is up or retained.
   [[nodiscard]] std::uint64_t get_id() const;
   [[nodiscard]] TimePoint get_expiry() const;
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -79,10 +80,25 @@ class Adjacency {
   // The link is unstable before this time.
   [[nodiscard]] TimePoint get_stable_time() const { return damper_.get_stable_time(); }
 
+  // In adjacency_restart.cc. A retained adjacency is up for all but flooding, and has no connection that is.
+  void announce_restart(bool is_announced);
+  [[nodiscard]] bool is_restart_acknowledged() const;
+  // Also true while the adjacency is retained. No signaling or plan leaves meanwhile.
+  [[nodiscard]] bool is_peer_restarting() const;
+  // Like close_connection, but retains the adjacency. Requires is_peer_restarting().
+  void suspend_connection(TimePoint now);
+  // Returns what the next process retains. Requires is_up().
+  [[nodiscard]] RetainedAdjacency export_adjacency(TimePoint now) const;
+  [[nodiscard]] const std::optional<RetainedAdjacency>& get_retained() const { return retained_; }
+  void set_retained(std::optional<RetainedAdjacency> retained) { retained_ = retained; }
+  // Takes on what the previous process has advertised of the link.
+  void import_measurements(Duration measured_delay, TimePoint stable_time);
+
  private:
   struct Connection {
     Lease lease;
     FramePacer pacer;
+    RestartHandshake restart;
     std::uint64_t nonce = 0;
     std::uint64_t boot_id = 0;
     std::uint64_t unchecked_peer_boot_id = 0;  // From the hello until the first echo.
@@ -118,9 +134,12 @@ class Adjacency {
   [[nodiscard]] std::uint64_t compute_id() const;
   [[nodiscard]] bool is_ready(TimePoint now) const;
   [[nodiscard]] bool has_handshake_message(TimePoint now) const;
+  [[nodiscard]] bool is_signaling_sent() const;
+  [[nodiscard]] bool has_restart_notice() const;
 
   LinkId link_;
   std::optional<Connection> connection_;
+  std::optional<RetainedAdjacency> retained_;
   FlapDamper damper_;
   Timers timers_;
   DelayMonitor delay_monitor_;

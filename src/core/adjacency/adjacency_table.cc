@@ -38,7 +38,7 @@ void AdjacencyTable::reconfigure(const RouterSettings& settings) {
 
 void AdjacencyTable::handle_connected(LinkId link) {
   if (Adjacency* adjacency = find_adjacency(link)) {
-    end_connection(*adjacency, "a new connection replaced the old one");
+    release_connection(*adjacency, "a new connection replaced the old one");
     // A close that is still in the output would apply to the new connection.
     std::erase(context_.output.link_closes, link);
     const std::uint64_t nonce = context_.random();
@@ -50,7 +50,7 @@ void AdjacencyTable::handle_connected(LinkId link) {
 
 void AdjacencyTable::handle_closed(LinkId link, std::string_view cause) {
   if (Adjacency* adjacency = find_adjacency(link)) {
-    end_connection(*adjacency, cause);
+    release_connection(*adjacency, cause);
   }
 }
 
@@ -90,10 +90,30 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
                     adjacency->get_link_name(), adjacency->get_neighbor()));
   }
   if (adjacency->is_up() && !was_up) {
-    changes_.push_back({.link = link, .is_up = true});
-    context_.output.events.emplace_back(AdjacencyEvent{.link = adjacency->get_link_name(), .is_up = true});
+    handle_adjacency_up(*adjacency);
   }
   return adjacency->is_up();
+}
+
+void AdjacencyTable::handle_adjacency_up(Adjacency& adjacency) {
+  const std::optional<RetainedAdjacency> retained = adjacency.get_retained();
+  adjacency.set_retained(std::nullopt);
+  earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
+  if (retained && retained->id == adjacency.get_id()) {
+    changes_.push_back({.link = adjacency.get_link(), .is_up = true, .is_restart = true});
+    adjacency.request_keepalive();  // The evidence has aged meanwhile.
+    return;
+  }
+  if (retained) {
+    report_loss(adjacency, "an end has lost its state during a restart");
+  }
+  changes_.push_back({.link = adjacency.get_link(), .is_up = true});
+  context_.output.events.emplace_back(AdjacencyEvent{.link = adjacency.get_link_name(), .is_up = true});
+}
+
+void AdjacencyTable::import_adjacency(LinkId link, const RetainedAdjacency& retained) {
+  find_adjacency(link)->set_retained(retained);
+  earliest_expiry_ = std::min(earliest_expiry_, retained.deadline);
 }
 
 void AdjacencyTable::report_delay_change(const Adjacency& adjacency, Duration old_delay) {
@@ -118,7 +138,7 @@ void AdjacencyTable::expire_leases() {
     // The lag may have risen since the last tick.
     adjacency.raise_max_renewal_grace(context_.overload.get_lease_grace().max_renewal_grace);
     if (adjacency.get_expiry() <= context_.now.monotonic) {
-      abort_connection(adjacency, "the lease expired");
+      abort_connection(adjacency, adjacency.get_retained() ? "a restart timed out" : "the lease expired");
     }
     earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
   }
@@ -165,17 +185,35 @@ std::uint64_t AdjacencyTable::get_adjacency_id(LinkId link) const {
 }
 
 std::size_t AdjacencyTable::get_up_link_count() const {
-  return std::ranges::count_if(adjacencies_, &Adjacency::is_up);
+  return std::ranges::count_if(adjacencies_,
+                               [](const Adjacency& adjacency) { return adjacency.get_id() != 0; });
+}
+
+void AdjacencyTable::release_connection(Adjacency& adjacency, std::string_view cause) {
+  if (!adjacency.is_peer_restarting()) {
+    end_connection(adjacency, cause);
+    return;
+  }
+  if (adjacency.is_up()) {
+    changes_.push_back({.link = adjacency.get_link(), .is_restart = true});
+  }
+  adjacency.suspend_connection(context_.now.monotonic);
+  earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
+}
+
+void AdjacencyTable::report_loss(const Adjacency& adjacency, std::string_view cause) {
+  ++loss_count_;
+  changes_.push_back({.link = adjacency.get_link(),
+                      .is_up = false,
+                      .is_silent = adjacency.get_expiry() <= context_.now.monotonic});
+  context_.output.events.emplace_back(
+      AdjacencyEvent{.link = adjacency.get_link_name(), .is_up = false, .message = std::string(cause)});
 }
 
 void AdjacencyTable::end_connection(Adjacency& adjacency, std::string_view cause) {
-  if (adjacency.is_up()) {
-    ++loss_count_;
-    changes_.push_back({.link = adjacency.get_link(),
-                        .is_up = false,
-                        .is_silent = adjacency.get_expiry() <= context_.now.monotonic});
-    context_.output.events.emplace_back(
-        AdjacencyEvent{.link = adjacency.get_link_name(), .is_up = false, .message = std::string(cause)});
+  if (adjacency.get_id() != 0) {
+    report_loss(adjacency, cause);
+    adjacency.set_retained(std::nullopt);
   }
   const TimePoint now = context_.now.monotonic;
   const bool was_stable = adjacency.get_stable_time() <= now;
@@ -192,8 +230,8 @@ void AdjacencyTable::end_connection(Adjacency& adjacency, std::string_view cause
 void AdjacencyTable::abort_connection(Adjacency& adjacency, std::string_view cause) {
   if (adjacency.is_connected()) {
     context_.output.link_closes.push_back(adjacency.get_link());
-    end_connection(adjacency, cause);
   }
+  end_connection(adjacency, cause);
 }
 
 }  // namespace pomona

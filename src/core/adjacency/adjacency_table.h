@@ -23,6 +23,9 @@ class AdjacencyTable {
   bool handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time,
                     std::ptrdiff_t network_link_count);
 
+  // Starts the process with the adjacency of `link` retained.
+  void import_adjacency(LinkId link, const RetainedAdjacency& retained);
+
   void expire_leases();
   // Returns whether a keepalive tick has passed.
   bool run_timers();
@@ -42,7 +45,11 @@ class AdjacencyTable {
 
  private:
   void report_delay_change(const Adjacency& adjacency, Duration old_delay);
+  void handle_adjacency_up(Adjacency& adjacency);
+  // Keeps the adjacency if its neighbor restarts.
+  void release_connection(Adjacency& adjacency, std::string_view cause);
   void end_connection(Adjacency& adjacency, std::string_view cause);
+  void report_loss(const Adjacency& adjacency, std::string_view cause);
   // Also asks the host to close the connection.
   void abort_connection(Adjacency& adjacency, std::string_view cause);
 

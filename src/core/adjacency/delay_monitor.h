@@ -39,6 +39,7 @@ class DelayMonitor {
   [[nodiscard]] Duration get_declared_delay() const { return declared_delay_; }
   // The delay to advertise in place of the declared one, or 0.
   [[nodiscard]] Duration get_measured_delay() const { return measured_delay_; }
+  void set_measured_delay(Duration delay) { measured_delay_ = delay; }
 
  private:
   // An unbroken series of samples that all exceed the advertised delay.

@@ -33,6 +33,7 @@ class FlapDamper {
   [[nodiscard]] TimePoint get_release_time() const { return released_at_; }
   // The link is unstable before this time.
   [[nodiscard]] TimePoint get_stable_time() const { return stable_at_; }
+  void set_stable_time(TimePoint time) { stable_at_ = time; }
 
  private:
   Duration delay_{};

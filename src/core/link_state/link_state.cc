@@ -34,8 +34,10 @@ struct LinkState::Modules {
       } else {
         flooder.get_synchronizer().remove_neighbor(change.link);
       }
-      originator.handle_adjacency_change(change);
-      adjacency_changes.push_back(change);
+      if (!change.is_restart) {
+        originator.handle_adjacency_change(change);
+        adjacency_changes.push_back(change);
+      }
     }
   }
 
@@ -145,7 +147,7 @@ void LinkState::handle_bandwidth_changed() {
 
 bool LinkState::is_lease_expiring(LinkId link, TimePoint now) const {
   const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
-  return adjacency != nullptr && adjacency->get_expiry() <= now;
+  return adjacency != nullptr && adjacency->is_connected() && adjacency->get_expiry() <= now;
 }
 
 void LinkState::extend_lease(LinkId link, const wire::Lease& message, TimePoint now) {
@@ -314,6 +316,14 @@ bool LinkState::is_link_unstable(LinkId link) const {
 std::optional<Duration> LinkState::get_measured_delay(LinkId link) const {
   const Duration delay = modules_->adjacencies.find_adjacency(link)->get_delay_monitor().get_measured_delay();
   return delay > Duration{} ? std::optional(delay) : std::nullopt;
+}
+
+AdjacencyTable& LinkState::get_adjacencies() {
+  return modules_->adjacencies;
+}
+
+Database& LinkState::get_records() {
+  return modules_->database;
 }
 
 const Graph& LinkState::get_graph() const {

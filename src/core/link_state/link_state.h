@@ -18,6 +18,9 @@
 
 namespace pomona {
 
+class AdjacencyTable;
+class Database;
+
 class LinkState {
  public:
   // `settings` has passed find_settings_error. `source` already answers for its links.
@@ -98,6 +101,10 @@ class LinkState {
   bool finish_frame(LinkId link, wire::Frame& frame);
   // Valid after the frames of the slice are filled.
   [[nodiscard]] TimePoint get_flooding_deadline() const;
+
+  // For the handover of a restart. An import into either ends with reconfigure.
+  [[nodiscard]] AdjacencyTable& get_adjacencies();
+  [[nodiscard]] Database& get_records();
 
   [[nodiscard]] const Graph& get_graph() const;
   [[nodiscard]] NodeIndex get_own_node() const;

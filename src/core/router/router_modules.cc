@@ -84,13 +84,14 @@ void Router::Modules::propagate_changes() {
 }
 
 void Router::Modules::propagate_adjacency_changes() {
-  for (const auto [link, is_up, is_silent] : link_state.take_adjacency_changes()) {
-    if (is_up) {
+  for (const AdjacencyChange& change : link_state.take_adjacency_changes()) {
+    const LinkId link = change.link;
+    if (change.is_up) {
       signaling.handle_adjacency_up(link);
       datagrams.handle_adjacency_up(link);
     } else {
       signaling.handle_adjacency_down(link);
-      restoration.handle_adjacency_down(link, is_silent);
+      restoration.handle_adjacency_down(link, change.is_silent);
       datagrams.handle_adjacency_down(link);
     }
   }

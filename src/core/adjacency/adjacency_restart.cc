@@ -1,0 +1,49 @@
+// The part of Adjacency that outlasts the restart of either end.
+#include "core/adjacency/adjacency.h"
+
+namespace pomona {
+
+void Adjacency::announce_restart(bool is_announced) {
+  if (is_up()) {
+    connection_->restart.set_announced(is_announced);
+  }
+}
+
+bool Adjacency::is_restart_acknowledged() const {
+  return is_up() && connection_->restart.is_acknowledged() && is_signaling_sent();
+}
+
+bool Adjacency::is_peer_restarting() const {
+  return retained_ || (connection_ && connection_->restart.is_peer_restarting());
+}
+
+RetainedAdjacency Adjacency::export_adjacency(TimePoint now) const {
+  constexpr int kRoundTripCount = 4;  // The end of the old connection, TCP, TLS and the hello.
+  return {.id = compute_id(),
+          .nonce = connection_->nonce + RetainedAdjacency::kNonceShift,
+          .deadline = now + kRestartTimeout + kRoundTripCount * get_timing().round_trip};
+}
+
+void Adjacency::suspend_connection(TimePoint now) {
+  if (is_up()) {
+    retained_ = export_adjacency(now);
+    retained_->nonce = connection_->nonce - RetainedAdjacency::kNonceShift;
+  }
+  connection_.reset();
+}
+
+void Adjacency::import_measurements(Duration measured_delay, TimePoint stable_time) {
+  delay_monitor_.set_measured_delay(measured_delay);
+  damper_.set_stable_time(stable_time);
+}
+
+// The pacer has no budget for signaling while a fragment of it is unsent.
+bool Adjacency::is_signaling_sent() const {
+  return connection_->pacer.get_budgets().signaling_bytes > 0;
+}
+
+bool Adjacency::has_restart_notice() const {
+  return connection_->restart.has_notice() && is_signaling_sent();
+}
+
+}  // namespace pomona
