@@ -218,6 +218,9 @@ tl::expected<OriginIndex, std::string> Database::apply_topology(RouterId router,
   const Record& old_record = origin.records.topology;
   const bool is_other_boot =
       old_record.version.incarnation != incarnation || deferred_topologies_.contains(origin.node);
+  if (is_other_boot && origin.node != kNoNode) {
+    graph_.record_restart(origin.node);
+  }
   if (is_other_boot && origin.node != kNoNode && router != own_router_ &&
       is_contradicted(origin.node, content)) {
     deferred_topologies_.insert_or_assign(origin.node, DeferredTopology{content, get_applied_body(origin)});

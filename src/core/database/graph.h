@@ -76,6 +76,7 @@ struct Node {
   RouterId id{};
   std::vector<EdgeIndex> out_edges;  // Every configured link, usable or not, in the order of the record.
   bool is_drained = false;           // The router is a last resort for transit.
+  std::uint32_t restart_count = 0;   // How often the incarnation of its topology record has changed.
 };
 
 // One link direction, as its owner's topology record lists it.
@@ -108,6 +109,7 @@ struct GraphChanges {
   bool has_set_drain = false;
   bool has_cleared_drain = false;
   bool has_stabilized_link = false;
+  bool has_restarted_router = false;
   bool has_attribute_change = false;  // The metric, delay, capacity or groups of a usable edge.
 
   // Whether a repair, a lower load, an undrain, the end of a penalty or a reconfiguration may have opened a
@@ -169,6 +171,10 @@ class Graph {
   // one whose reservable bandwidth changed, has nothing reserved until the next set_bandwidth.
   NodeIndex set_router(std::string_view name, std::span<const AdvertisedLink> links, bool is_drained = false);
   void remove_router(NodeIndex node);
+  void record_restart(NodeIndex node) {
+    ++nodes_[node].restart_count;
+    changes_.has_restarted_router = true;
+  }
   void set_bandwidth(EdgeIndex edge, const LinkBandwidth& bandwidth);
   [[nodiscard]] const GraphChanges& get_changes() const { return changes_; }
   GraphChanges take_changes();

@@ -159,10 +159,10 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
   unsent_srlgs_ = srlgs;
 }
 
-// A restart renews a planner's adjacencies, so their IDs tell when it has lost the inventories.
+// A planner loses its inventories when it restarts, and when its own links of `srlg` fail.
 std::uint64_t InventoryReporter::get_identity(RouterId planner, GroupId srlg) const {
   const Graph& graph = ted_.get_graph();
-  std::uint64_t identity = to_integer(planner);
+  std::uint64_t identity = to_integer(planner) + graph.get_node(graph.find_node(planner)).restart_count;
   for (const EdgeIndex edge : ted_.get_srlg_index().find_edges(srlg)) {
     if (graph.get_node(graph.get_edge(edge).from).id == planner) {
       identity += graph.get_details(edge).adjacency_id;

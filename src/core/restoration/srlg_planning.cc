@@ -26,7 +26,8 @@ SrlgPlanning::SrlgPlanning(Context& context, const RouterSettings& settings, TeD
 }
 
 void SrlgPlanning::handle_graph_changes(const GraphChanges& changes) {
-  if (!changes.lost_edges.empty() || !changes.gained_edges.empty() || changes.has_attribute_change) {
+  if (!changes.lost_edges.empty() || !changes.gained_edges.empty() || changes.has_attribute_change ||
+      changes.has_restarted_router) {
     reporter_.schedule_check();
   }
 }

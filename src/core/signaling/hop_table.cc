@@ -88,7 +88,9 @@ void HopTable::erase(Hop& hop) {
 
 void HopTable::set_upstream(Hop& hop, Upstream state) {
   const LinkId old_link = hop.get_in_link();
+  count_change(hop);
   apply_transition(hop, hop.upstream_, std::move(state));
+  count_change(hop);
   move_label(labels_by_in_link_, hop.in_label, old_link, hop.get_in_link());
 }
 
@@ -110,7 +112,19 @@ std::vector<Label> HopTable::start_recording_changes() {
   return labels;
 }
 
+std::uint64_t HopTable::get_change_count(LinkId link) const {
+  const auto count = change_counts_.find(link);
+  return count == change_counts_.end() ? 0 : count->second;
+}
+
+void HopTable::count_change(const Hop& hop) {
+  if (hop.is_established()) {
+    ++change_counts_[hop.get_in_link()];
+  }
+}
+
 void HopTable::record_change(const Hop& hop) {
+  count_change(hop);
   if (records_changes_) {
     changes_.push_back({hop.path.lsp.tunnel, hop.in_label, hop.has_state<upstream::HeadEnd>()});
   }

@@ -40,6 +40,11 @@ class HopTable {
   [[nodiscard]] std::vector<const Hop*> list_incoming_hops(LinkId link) const;
   [[nodiscard]] std::vector<Label> list_labels(LinkId link);
 
+  // Rises whenever an established hop that arrives on `link` appears, disappears or changes its route.
+  [[nodiscard]] std::uint64_t get_change_count(LinkId link) const;
+  // Counts a change of `hop`. The functions above do so themselves.
+  void count_change(const Hop& hop);
+
   [[nodiscard]] std::size_t size() const { return hops_by_lsp_.size(); }
   [[nodiscard]] bool is_full() const { return allocator_.is_exhausted(); }
   [[nodiscard]] LabelAllocator& get_allocator() { return allocator_; }
@@ -58,6 +63,7 @@ class HopTable {
   absl::flat_hash_map<LspId, Hop*> hops_by_lsp_;
   absl::flat_hash_map<LinkId, absl::btree_set<Label>> labels_by_in_link_;
   absl::flat_hash_map<LinkId, absl::btree_set<Label>> labels_by_out_link_;
+  absl::flat_hash_map<LinkId, std::uint64_t> change_counts_;  // By incoming link.
   bool records_changes_ = false;
   std::vector<HopChange> changes_;
 };

@@ -309,6 +309,7 @@ void SegmentRepair::handle_message(RouteUpdateMessage update, LinkId link) {
     return;
   }
   replace_upstream_route(*hop, std::move(update.upstream_route));
+  hops_.count_change(*hop);
   if (std::optional<QueuedRepair>& repair = hop->find_state<upstream::Bound>()->queued_repair) {
     repair->branch_index = hop->path.hop_index;
   }
