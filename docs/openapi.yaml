@@ -678,6 +678,7 @@ components:
           type: string
           description: A tunnel of the same head-end with which to share no link and no SRLG, or empty.
         description: {type: string, description: Free text of at most 1024 bytes.}
+        customer: {type: string, description: "Free text of at most 256 bytes, by which lists and reports filter."}
 
     TunnelRequest:
       allOf:

@@ -77,7 +77,10 @@ void refuse_missing_values(const CLI::App& command, std::span<const char* const>
 void refuse_empty_values(const CLI::App& command) {
   for (const CLI::Option* option : command.get_options()) {
     const std::string name = option->get_name();
-    const bool allows_empty = name == "--description" || command.get_name() == "complete";
+    // As a filter, an empty --customer would select everything.
+    const bool sets_text = command.get_option_no_throw("--description") != nullptr &&
+                           (name == "--description" || name == "--customer");
+    const bool allows_empty = sets_text || command.get_name() == "complete";
     if (!allows_empty && std::ranges::count(option->results(), "") > 0) {
       throw CLI::ValidationError(name, "the value is empty");
     }

@@ -89,6 +89,10 @@ void write_table(std::ostream& stream, const Json& rows, const std::vector<Colum
   std::vector<std::vector<std::string>> lines(rows.size() + 1);
   for (const Column& column : columns) {
     const CellReader reader(column);
+    if (column.is_optional &&
+        std::ranges::all_of(rows, [&](const Json& row) { return reader.format_cell(row) == kAbsent; })) {
+      continue;
+    }
     lines.front().push_back(column.title);
     for (std::size_t index = 0; index < rows.size(); ++index) {
       lines[index + 1].push_back(reader.format_cell(rows[index]));

@@ -28,6 +28,7 @@ std::string format_field(std::string_view key, const Json& value);
 struct Column {
   std::string title;
   std::string pointer;  // A JSON pointer into each row, such as "/reason/code". A missing value prints "-".
+  bool is_optional = false;  // A table omits the column if no row has a value.
 };
 
 // Prints the array `rows` in aligned columns.

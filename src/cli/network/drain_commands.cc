@@ -93,13 +93,15 @@ void print_preview(const Json& document, std::string_view inexact_note) {
   print_scope(document, "Dry run for");
   print_table_unless_empty(document["tunnels"], {{"HEAD-END", "/head_end"},
                                                  {"NAME", "/name"},
+                                                 {"CUSTOMER", "/customer", /*is_optional=*/true},
                                                  {"BANDWIDTH", "/bandwidth_mbps"},
                                                  {"CAN LEAVE", "/can_leave"},
                                                  {"REASON", "/reason/message"}});
   const Json& terminating = document["terminating_tunnels"];
-  print_table_unless_empty(
-      terminating,
-      {{"HEAD-END", "/head_end"}, {"STARTS OR ENDS THERE", "/name"}, {"BANDWIDTH", "/bandwidth_mbps"}});
+  print_table_unless_empty(terminating, {{"HEAD-END", "/head_end"},
+                                         {"STARTS OR ENDS THERE", "/name"},
+                                         {"CUSTOMER", "/customer", /*is_optional=*/true},
+                                         {"BANDWIDTH", "/bandwidth_mbps"}});
   print_line(fmt::format(
       "\n{} of {} tunnels could not leave",
       std::ranges::count_if(document["tunnels"], [](const Json& row) { return row.contains("reason"); }),
@@ -127,6 +129,14 @@ ExitStatus preview_drain(Application& application, const DrainOptions& options) 
        {"terminating_tunnels", encode_tunnels(outlook.terminating_tunnels)}});
   for (Json& row : document["tunnels"] = encode_tunnels(tunnels, outlook.prediction.staying_tunnels)) {
     row["can_leave"] = !row.contains("reason");
+  }
+  for (const char* list : {"tunnels", "terminating_tunnels"}) {
+    for (Json& row : document[list]) {
+      if (const auto customer = outlook.customers.find({row["head_end"], row["name"]});
+          customer != outlook.customers.end()) {
+        row["customer"] = customer->second;
+      }
+    }
   }
   // The tunnels that need attention go last, beside the total, since a conduit carries thousands.
   std::ranges::stable_partition(document["tunnels"].get_ref<Json::array_t&>(),

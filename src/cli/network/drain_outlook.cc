@@ -53,6 +53,7 @@ DrainOutlook predict_live_drain(Application& application, const Drain& drain, co
   }
   unanswered.merge(errors);
   for (const TunnelView& tunnel : state.tunnels) {
+    outlook.customers[{tunnel.head_end, tunnel.name}] = tunnel.spec.customer;
     if (drain.kind == DrainKind::kRouter &&
         (tunnel.head_end == drain.name || tunnel.spec.tail_end == drain.name)) {
       outlook.terminating_tunnels[{tunnel.head_end, tunnel.name}] = tunnel.spec.bandwidth_mbps;

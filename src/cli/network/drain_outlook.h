@@ -9,7 +9,8 @@ namespace pomona {
 struct DrainOutlook {
   DrainPrediction prediction;
   TunnelBandwidths terminating_tunnels;  // Those that start or end at a drained router.
-  bool has_pending_tunnels = false;      // The prediction counts an unfinished setup as staying.
+  std::map<TunnelName, std::string> customers;
+  bool has_pending_tunnels = false;  // The prediction counts an unfinished setup as staying.
 };
 
 // The prediction names those of `tunnels` that cannot leave when all of them try.

@@ -20,6 +20,7 @@ struct WhatIfOptions {
   std::vector<std::string> targets;
   bool covers_all_srlgs = false;
   std::size_t fullest_count = 10;
+  std::string customer;
 };
 
 struct Cut {
@@ -124,8 +125,14 @@ Json list_fullest_links(const NetworkModel& before, const NetworkModel& after, s
   return rows;
 }
 
-Json describe_cut(const NetworkModel& model, const Cut& cut, std::size_t fullest_count) {
-  const CutPrediction prediction = predict_cut(model, cut.links);
+Json describe_cut(const NetworkModel& model, const Cut& cut, const WhatIfOptions& options) {
+  CutPrediction prediction = predict_cut(model, cut.links);
+  const auto is_of_other_customer = [&](TunnelIndex index) {
+    return !matches_customer(options.customer, model.get_tunnels()[index].view->spec.customer);
+  };
+  erase_if(prediction.affected, is_of_other_customer);
+  erase_if(prediction.down, is_of_other_customer);
+  erase_if(prediction.victims, is_of_other_customer);
   Mbps affected_mbps = 0;
   for (const TunnelIndex index : prediction.affected) {
     affected_mbps += model.get_tunnels()[index].view->spec.bandwidth_mbps;
@@ -138,6 +145,7 @@ Json describe_cut(const NetworkModel& model, const Cut& cut, std::size_t fullest
     down_tunnels.push_back({{"head_end", tunnel.head_end},
                             {"name", tunnel.name},
                             {"tail_end", tunnel.spec.tail_end},
+                            {"customer", tunnel.spec.customer},
                             {"bandwidth_mbps", tunnel.spec.bandwidth_mbps},
                             {"priority", tunnel.spec.priority},
                             {"preempted", prediction.victims.contains(index)}});
@@ -150,7 +158,7 @@ Json describe_cut(const NetworkModel& model, const Cut& cut, std::size_t fullest
           {"down_mbps", down_mbps},
           {"exact", !prediction.has_race},
           {"down", std::move(down_tunnels)},
-          {"fullest_links", list_fullest_links(model, prediction.outcome, fullest_count)}};
+          {"fullest_links", list_fullest_links(model, prediction.outcome, options.fullest_count)}};
 }
 
 std::string_view explain_inexact_cut(const Json& document) {
@@ -173,6 +181,7 @@ void print_one_cut(const Json& document) {
   print_table_unless_empty(down, {{"HEAD-END", "/head_end"},
                                   {"DOWN TUNNEL", "/name"},
                                   {"TAIL-END", "/tail_end"},
+                                  {"CUSTOMER", "/customer", /*is_optional=*/true},
                                   {"BANDWIDTH", "/bandwidth_mbps"},
                                   {"PRIORITY", "/priority"},
                                   {"PREEMPTED", "/preempted"}});
@@ -215,13 +224,20 @@ ExitStatus run_plan(Application& application, const WhatIfOptions& options) {
   }
   RouterErrors unanswered;
   const ReportedNetwork state = read_live_network(application, unanswered);
+  const auto is_selected = [&](const TunnelView& tunnel) {
+    return matches_customer(options.customer, tunnel.spec.customer);
+  };
+  if (!options.customer.empty() && unanswered.empty() && std::ranges::none_of(state.tunnels, is_selected)) {
+    throw CliError(ExitStatus::kUsage,
+                   fmt::format("no tunnel has the customer \"{:.80}\"", options.customer));
+  }
   const CutTargets targets = list_cut_targets(state);
   const std::vector<Cut> cuts = options.covers_all_srlgs ? list_single_cuts(targets)
                                                          : resolve_cut(targets, options.targets, unanswered);
   const NetworkModel model(state);
   std::vector<Json> predictions(cuts.size());
   verify::run_in_parallel(cuts.size(), state.links.size(), [&](std::size_t index) {
-    predictions[index] = describe_cut(model, cuts[index], options.fullest_count);
+    predictions[index] = describe_cut(model, cuts[index], options);
     if (!unanswered.empty()) {
       predictions[index]["exact"] = false;
     }
@@ -247,6 +263,7 @@ void add_plan_command(Application& application) {
       .add_flag("--all-srlgs", options->covers_all_srlgs,
                 "Cut each SRLG, and each link without one, by itself; the worst come first")
       ->excludes(cut);
+  command.add_option("--customer", options->customer, "Count and list only the tunnels of this customer");
   command.add_option("--fullest", options->fullest_count, "How many of the fullest link directions to list")
       ->check(CLI::Range(1, 1'000'000).description(""))
       ->capture_default_str();

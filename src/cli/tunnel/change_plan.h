@@ -48,7 +48,8 @@ struct ChangePlan {
   std::vector<std::string> warnings;
 };
 
-// Returns false if `request` changes at most the description and the prefixes of a saved tunnel.
+// Returns false if `request` changes at most the description, the customer and the prefixes of a saved
+// tunnel.
 bool needs_path(TunnelRequest request, const NetworkState& network);
 
 // A wave is small enough for a head-end to answer within its request timeout.

@@ -19,6 +19,7 @@ struct TunnelFilter {
   std::string link;
   std::string srlg;
   std::string router;
+  std::string customer;
 };
 
 // The path of a listed tunnel must touch each of these sets.
@@ -50,6 +51,7 @@ bool matches_filter(const TunnelView& tunnel, const TunnelFilter& filter, const 
   };
   return (filter.state.empty() || (filter.state == "up") == tunnel.is_up) &&
          (filter.tail_end.empty() || filter.tail_end == tunnel.spec.tail_end) &&
+         matches_customer(filter.customer, tunnel.spec.customer) &&
          std::ranges::all_of(link_sets, is_touched);
 }
 
@@ -80,6 +82,7 @@ ExitStatus list_tunnels(Application& application, const TunnelFilter& filter) {
     print_table(listing["tunnels"], {{"HEAD-END", "/head_end"},
                                      {"NAME", "/name"},
                                      {"TAIL-END", "/tail_end"},
+                                     {"CUSTOMER", "/customer", /*is_optional=*/true},
                                      {"BANDWIDTH", "/bandwidth_mbps"},
                                      {"PRIORITY", "/priority"},
                                      {"STATE", "/state"},
@@ -122,6 +125,7 @@ void add_tunnel_query_commands(Application& application) {
   list.add_option("--state", filter->state, "Only those in this state")->check(CLI::IsMember({"up", "down"}));
   list.add_option("--from,--head-end", filter->head_end, "Only those that start here")->type_name("ROUTER");
   list.add_option("--to,--tail-end", filter->tail_end, "Only those that end here")->type_name("ROUTER");
+  list.add_option("--customer", filter->customer, "Only those of this customer");
   list.add_option("--link", filter->link, "Only those whose path, or last path, has this link")
       ->type_name("NAME");
   list.add_option("--srlg", filter->srlg, "The same for any link of this SRLG")->type_name("NAME");

@@ -71,7 +71,7 @@ Decoded<std::string> parse_optional_name(const std::string& text) {
 }
 
 // The conversion skips invalid bytes.
-Decoded<std::string> parse_description(const std::string& text) {
+Decoded<std::string> parse_free_text(const std::string& text) {
   if (boost::locale::conv::utf_to_utf<char>(text) != text) {
     return tl::make_unexpected("the text is not UTF-8");
   }
@@ -111,7 +111,9 @@ void add_tunnel_field_options(CLI::App& command, TunnelPatch& patch) {
   add_list_option(command, "--prefix,--prefixes", patch.prefixes, copy_text,
                   "Send the IPv4 traffic for these destinations into the tunnel")
       ->type_name("PREFIX");
-  add_parsed_option(command, "--description", patch.description, parse_description, "Free text");
+  add_parsed_option(command, "--description", patch.description, parse_free_text, "Free text");
+  add_parsed_option(command, "--customer", patch.customer, parse_free_text,
+                    "Free text, by which lists and reports filter");
 }
 
 // A hop's strictness describes the segment that ends at it, so it moves to the segment's other end.

@@ -35,6 +35,7 @@ void print_tunnel(const Json& tunnel) {
                         {"Explicit hops", "/explicit_hops"},
                         {"Diverse from", "/diverse_from"},
                         {"Prefixes", "/prefixes"},
+                        {"Customer", "/customer"},
                         {"Description", "/description"},
                         {"Revision", "/revision"}});
   if (!tunnel["reason"].is_null()) {

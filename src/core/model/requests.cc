@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <cctype>
 #include <set>
 
 #include "core/model/field_checks.h"
@@ -56,13 +58,20 @@ TunnelSpec apply_patch(TunnelSpec spec, const TunnelPatch& patch) {
   replace_if_given(spec.constraints.diverse_from, patch.diverse_from);
   replace_if_given(spec.description, patch.description);
   replace_if_given(spec.prefixes, patch.prefixes);
+  replace_if_given(spec.customer, patch.customer);
   return spec;
 }
 
 bool needs_new_lsp(TunnelSpec spec, const TunnelSpec& saved) {
   spec.description = saved.description;
   spec.prefixes = saved.prefixes;
+  spec.customer = saved.customer;
   return spec != saved;
+}
+
+bool matches_customer(std::string_view filter, std::string_view customer) {
+  const auto fold_case = [](unsigned char byte) { return std::tolower(byte); };
+  return filter.empty() || std::ranges::equal(filter, customer, {}, fold_case, fold_case);
 }
 
 std::optional<std::string> find_spec_error(std::string_view head_end, std::string_view name,
@@ -85,6 +94,7 @@ std::optional<std::string> find_spec_error(std::string_view head_end, std::strin
            find_range_error("max_hops", constraints.max_hops.value_or(1), 1, kMaxHopCount),
            find_range_error("description length in bytes", std::ssize(spec.description), 0,
                             kMaxDescriptionBytes),
+           find_range_error("customer length in bytes", std::ssize(spec.customer), 0, kMaxCustomerBytes),
            find_list_error("include_admin_groups", constraints.include_admin_groups, kMaxConstraintListSize),
            find_list_error("exclude_admin_groups", constraints.exclude_admin_groups, kMaxConstraintListSize),
            find_list_error("exclude_srlgs", constraints.exclude_srlgs, kMaxConstraintListSize),

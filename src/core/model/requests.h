@@ -37,6 +37,7 @@ struct TunnelSpec {
   Constraints constraints;
   std::string description;
   std::vector<std::string> prefixes;  // The IPv4 destinations that the head-end sends into the tunnel.
+  std::string customer;
 
   bool operator==(const TunnelSpec&) const = default;
 };
@@ -55,9 +56,11 @@ struct TunnelPatch {
   std::optional<std::string> diverse_from;
   std::optional<std::string> description;
   std::optional<std::vector<std::string>> prefixes;
+  std::optional<std::string> customer;
 };
 
 inline constexpr std::size_t kMaxDescriptionBytes = 1024;
+inline constexpr std::size_t kMaxCustomerBytes = 256;
 inline constexpr std::size_t kMaxConstraintListSize = 64;
 inline constexpr std::size_t kMaxPrefixCount = 64;
 
@@ -65,6 +68,9 @@ TunnelSpec apply_patch(TunnelSpec spec, const TunnelPatch& patch);
 
 // Whether `spec` differs from `saved` in a field that its path or its reservation depends on.
 bool needs_new_lsp(TunnelSpec spec, const TunnelSpec& saved);
+
+// Whether `filter` is empty, or equals `customer` in any case of its ASCII letters.
+bool matches_customer(std::string_view filter, std::string_view customer);
 
 // Returns a message that names the first invalid field of the tunnel `name` at `head_end`, or nullopt.
 std::optional<std::string> find_spec_error(std::string_view head_end, std::string_view name,

@@ -399,8 +399,8 @@ void RequestHandler::apply_change(TunnelId id) {
   if (holds_down(operation.restore)) {
     lifecycle_.hold_down(tunnel, /*is_changed=*/true);
   } else if (!operation.needs_lsp) {
-    lifecycle_.report_saved_change(
-        tunnel, is_unchanged ? "a change without a path was reverted" : "description or prefixes changed");
+    lifecycle_.report_saved_change(tunnel, is_unchanged ? "a change without a path was reverted"
+                                                        : "description, customer or prefixes changed");
   } else if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
     lifecycle_.activate_lsp(tunnel, std::move(*lsp), ChangeCause::kRequest, operation.trace);
   } else {

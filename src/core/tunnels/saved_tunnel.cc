@@ -21,6 +21,7 @@ std::string encode_saved_tunnel(const TunnelSpec& spec, const std::string& previ
   saved.set_bandwidth_mbps(static_cast<std::uint64_t>(spec.bandwidth_mbps));
   saved.set_priority(spec.priority);
   saved.set_description(spec.description);
+  saved.set_customer(spec.customer);
   saved.set_diverse_from(constraints.diverse_from);
   if (constraints.max_delay) {
     saved.set_max_delay_us(static_cast<std::uint64_t>(constraints.max_delay->count()));
@@ -59,7 +60,8 @@ std::optional<TunnelSpec> decode_saved_tunnel(const std::string& bytes) {
                                   .exclude_srlgs = copy_names(saved.exclude_srlgs()),
                                   .diverse_from = saved.diverse_from()},
                   .description = saved.description(),
-                  .prefixes = copy_names(saved.prefixes())};
+                  .prefixes = copy_names(saved.prefixes()),
+                  .customer = saved.customer()};
   if (saved.has_max_delay_us()) {
     spec.constraints.max_delay = Duration(saved.max_delay_us());
   }

@@ -87,6 +87,7 @@ async function loadTunnel(reference, { network }, signal) {
       createElement("p", { id: "description" }, tunnel.description ?? ""),
       createTable([
         ["State", createStateText(tunnel.state)],
+        ...(tunnel.customer ? [["Customer", createSelectionLink("search", tunnel.customer)]] : []),
         ["Tail-end", createSelectionLink("router", tunnel.tail_end)],
         ["Bandwidth", `${formatBandwidth(tunnel.bandwidth_mbps)} at priority ${tunnel.priority}`],
         ...(isUp ? [["Delay", formatDelay(tunnel.path_delay_us)]] : []),

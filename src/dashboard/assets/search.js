@@ -1,4 +1,4 @@
-// Finds routers, links, SRLGs and tunnels by a part of their names or descriptions, in any letter case.
+// Finds routers, links, SRLGs and tunnels by a part of their names, customers or descriptions, in any letter case.
 import { fetchView } from "./api.js";
 import {
   createElement, createIncompleteNotice, createSection, createSelectionLink, createStateText, formatBandwidth, formatCount,
@@ -11,7 +11,7 @@ const MAX_MATCH_COUNT = 50;
 const CONCURRENT_FETCH_COUNT = 3; // A browser has six connections, and the polling needs some.
 const FETCH_TIMEOUT_MS = 15_000;
 const NO_MATCH = Infinity;
-// An equal site ranks between an equal name and a prefix. A description ranks after every name.
+// An equal site ranks between an equal name and a prefix. A customer or description ranks after every name.
 const SITE_PENALTY = 0.5;
 const DESCRIPTION_PENALTY = 4;
 
@@ -68,9 +68,10 @@ function createNameList(title, kind, names) {
 }
 
 function createTunnelList(tunnels, query) {
-  const createCells = ({ reference, description, bandwidth_mbps: mbps, state }) => {
-    const isDescriptionMatch = computeMatchRank(query, description) < NO_MATCH;
-    const excerpt = isDescriptionMatch ? [createElement("p", { className: "muted" }, description)] : [];
+  const createCells = ({ reference, customer, description, bandwidth_mbps: mbps, state }) => {
+    const excerpt = [customer, computeMatchRank(query, description) < NO_MATCH && description]
+      .filter(Boolean)
+      .map((text) => createElement("p", { className: "muted" }, text));
     const title = createElement("div", {}, createSelectionLink("tunnel", reference), ...excerpt);
     return [title, formatBandwidth(mbps), createStateText(state)];
   };
@@ -106,8 +107,9 @@ export async function loadMatches(query, { network, topology }, signal) {
   );
   const links = rankMatches(network.links.keys(), rankName);
   const srlgs = rankMatches(network.srlgs.keys(), rankName);
-  const rankTunnel = ({ name, reference, description }) =>
-    Math.min(rankName(name), rankName(reference), rankName(description) + DESCRIPTION_PENALTY);
+  const rankTunnel = ({ name, reference, customer, description }) => Math.min(
+    rankName(name), rankName(reference), Math.min(rankName(customer), rankName(description)) + DESCRIPTION_PENALTY,
+  );
   const tunnels = rankMatches(result.tunnels, isDownQuery ? ({ state }) => (state === "down" ? 0 : NO_MATCH) : rankTunnel);
   const sections = rankMatches([
     [routers.bestRank, createNameList("Matching routers", "router", routers.items)],

@@ -28,6 +28,7 @@ void visit_spec_fields(auto& fields, Is<TunnelSpec> auto& spec) {
   fields.add_optional("diverse_from", spec.constraints.diverse_from);
   fields.add_optional("description", spec.description);
   fields.add_optional("prefixes", spec.prefixes);
+  fields.add_optional("customer", spec.customer);
 }
 
 void visit_fields(auto& fields, Is<TunnelSpec> auto& spec) {
@@ -76,6 +77,7 @@ void visit_fields(auto& fields, Is<TunnelPatch> auto& patch) {
   fields.add_if_set("diverse_from", patch.diverse_from);
   fields.add_if_set("description", patch.description);
   fields.add_if_set("prefixes", patch.prefixes);
+  fields.add_if_set("customer", patch.customer);
   fields.refuse_unknown_fields();
 }
 

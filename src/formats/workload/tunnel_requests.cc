@@ -126,6 +126,7 @@ constexpr std::array kTunnelColumns{
     make_constraint_column<&Constraints::diverse_from>("diverse_from"),
     make_column<&TunnelRequest::spec, &TunnelSpec::description>({"description"}),
     make_column<&TunnelRequest::spec, &TunnelSpec::prefixes>({"prefixes", false, "prefix"}),
+    make_column<&TunnelRequest::spec, &TunnelSpec::customer>({"customer", false, "customer_name"}),
 };
 
 constexpr std::size_t kHeadEndColumnIndex = 1;

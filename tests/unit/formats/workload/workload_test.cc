@@ -93,8 +93,8 @@ TEST_F(WorkloadDirectory, ReadsAndWritesEveryTunnelColumn) {
 }
 
 TEST_F(WorkloadDirectory, WarnsOfAnIgnoredColumn) {
-  EXPECT_THAT(read_with("tunnels.csv", "name,head_end,tail_end,bandwidth_mbps,customer\n").value().warnings,
-              ElementsAre(HasSubstr("customer")));
+  EXPECT_THAT(read_with("tunnels.csv", "name,head_end,tail_end,bandwidth_mbps,contract\n").value().warnings,
+              ElementsAre(HasSubstr("contract")));
 }
 
 TEST_F(WorkloadDirectory, ReadsAndWritesEveryEventType) {
