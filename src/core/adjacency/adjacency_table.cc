@@ -144,8 +144,8 @@ void AdjacencyTable::expire_leases() {
   }
 }
 
-bool AdjacencyTable::run_timers() {
-  if (context_.now.monotonic < next_tick_) {
+bool AdjacencyTable::run_timers(bool may_advance) {
+  if (context_.now.monotonic + (may_advance ? keepalive_interval_ / 2 : Duration{}) < next_tick_) {
     return false;
   }
   context_.overload.record_tick(next_tick_, context_.now.monotonic);

@@ -28,7 +28,8 @@ class AdjacencyTable {
 
   void expire_leases();
   // Returns whether a keepalive tick has passed.
-  bool run_timers();
+  // With `may_advance`, a tick runs up to half of its interval early.
+  bool run_timers(bool may_advance = false);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   std::vector<AdjacencyChange> take_changes();

@@ -205,8 +205,8 @@ std::uint64_t LinkState::get_adjacency_id(LinkId link) const {
   return modules_->adjacencies.get_adjacency_id(link);
 }
 
-bool LinkState::run_keepalive_timer() {
-  modules_->has_unhandled_tick |= modules_->adjacencies.run_timers();
+bool LinkState::run_keepalive_timer(bool may_advance) {
+  modules_->has_unhandled_tick |= modules_->adjacencies.run_timers(may_advance);
   return modules_->has_unhandled_tick;
 }
 

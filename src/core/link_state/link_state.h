@@ -74,7 +74,8 @@ class LinkState {
   [[nodiscard]] std::optional<Duration> get_measured_delay(LinkId link) const;
 
   // Returns whether a keepalive tick has passed. run_flooding_timers must then follow.
-  bool run_keepalive_timer();
+  // With `may_advance`, a tick that is due soon runs now, which saves its wake-up.
+  bool run_keepalive_timer(bool may_advance = false);
   // Whether received records wait for the work budget.
   [[nodiscard]] bool has_record_backlog() const;
   // An invalid record ends its adjacency.

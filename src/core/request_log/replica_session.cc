@@ -330,7 +330,7 @@ TimePoint ReplicaSession::get_next_deadline() const {
     return kNever;
   }
   if (connection_->outstanding_requests.empty()) {
-    return connection_->last_response_time + kProbeInterval;
+    return connection_->last_response_time + (is_refused() ? kHelloInterval : kProbeInterval);
   }
   return std::max(connection_->outstanding_requests.front().send_time, connection_->last_response_time) +
          response_timeout_ + context_->overload.get_timeout_grace();

@@ -16,7 +16,9 @@ inline constexpr Duration kInitialResponseTimeout = std::chrono::seconds(3);
 inline constexpr Duration kMaxResponseTimeout = std::chrono::seconds(48);
 
 // An idle session sends a probe this often, because TCP does not detect a process that hangs.
-inline constexpr Duration kProbeInterval = std::chrono::seconds(5);
+inline constexpr Duration kProbeInterval = std::chrono::seconds(20);
+// A session that its replica has refused repeats its hello this often.
+inline constexpr Duration kHelloInterval = std::chrono::seconds(5);
 
 // A session is closed when its unacknowledged requests exceed this size.
 inline constexpr std::size_t kMaxAppendBacklogBytes = std::size_t{32} << 20U;

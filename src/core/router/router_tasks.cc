@@ -84,11 +84,12 @@ void Router::Modules::run_liveness() {
   const Duration batching_delay = context.overload.get_batching_delay();
   report_evidence(batching_delay);
   // Digests and the drift of plans are checked on ticks, so that they need no wake-up of their own.
-  if (link_state.run_keepalive_timer()) {
+  EvidenceTable& evidence = signaling.get_evidence();
+  if (link_state.run_keepalive_timer(/*may_advance=*/evidence.get_tick_time() <= context.now.monotonic)) {
+    evidence.update_change_time(context.now.monotonic + settings.timers.keepalive_interval);
     scheduler.wake_task(flooding_task);
     scheduler.wake_task(planning_task);
   }
-  EvidenceTable& evidence = signaling.get_evidence();
   evidence.set_overload_limits(context.overload.get_age_limit_reduction(), batching_delay);
   for (const LinkId link : evidence.take_due_links(context.now.monotonic)) {
     link_state.request_keepalive(link);

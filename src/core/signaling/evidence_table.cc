@@ -34,7 +34,7 @@ void EvidenceTable::confirm_tail_end(Label label, const AgeLimit& limit) {
 void EvidenceTable::confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
                                 const AgeLimit& downstream_limit) {
   LinkEntries& link = links_.at(out_link);
-  link.labels_by_out_label[out_label] = label;
+  link.bindings.bind_label(out_label, label);
   const Entry old_entry = entries_.contains(label) ? entries_[label] : Entry{};
   set_entry(label, compute_confirmation_time(link.timing, age_ms),
             downstream_limit.extend(link.timing.round_trip));
@@ -86,15 +86,13 @@ void EvidenceTable::update_limit(Label label, LinkId in_link, const AgeLimit& li
 }
 
 void EvidenceTable::unbind_label(LinkId out_link, Label out_label) {
-  links_.at(out_link).labels_by_out_label.erase(out_label);
+  links_.at(out_link).bindings.unbind_label(out_label);
 }
 
 void EvidenceTable::unbind_hop(Label label, LinkId out_link, Label out_label) {
-  if (const auto link = links_.find(out_link); link != links_.end()) {
-    auto& labels = link->second.labels_by_out_label;
-    if (const auto match = labels.find(out_label); match != labels.end() && match->second == label) {
-      labels.erase(match);
-    }
+  if (const auto link = links_.find(out_link);
+      link != links_.end() && link->second.bindings.find_label(out_label) == label) {
+    link->second.bindings.unbind_label(out_label);
   }
 }
 
@@ -201,16 +199,16 @@ bool EvidenceTable::take_overdue_list(LinkId in_link, TimePoint now) {
 }
 
 void EvidenceTable::handle_ages(LinkId out_link, std::span<const std::uint32_t> ages) {
-  const LinkEntries& link = links_.at(out_link);
+  LinkEntries& link = links_.at(out_link);
   for (const std::uint32_t age : ages) {
-    const auto match = link.labels_by_out_label.find(age >> kAgeBitCount);
-    if (match == link.labels_by_out_label.end()) {
+    const Label label = link.bindings.find_listed_label(age >> kAgeBitCount);
+    if (label == LabelBindings::kUnbound) {
       continue;
     }
-    Entry& entry = entries_[match->second];
+    Entry& entry = entries_[label];
     entry.confirmed_at =
         std::max(entry.confirmed_at, compute_confirmation_time(link.timing, age & kUnconfirmedAgeMs));
-    if (entry.is_expired || (!old_route_evidence_.empty() && old_route_evidence_.contains(match->second))) {
+    if (entry.is_expired || (!old_route_evidence_.empty() && old_route_evidence_.contains(label))) {
       change_time_ = TimePoint::min();
     }
   }
@@ -269,6 +267,18 @@ std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
     }
   }
   return changes;
+}
+
+void EvidenceTable::update_change_time(TimePoint next_tick) {
+  if (change_time_ == TimePoint::min() || change_time_ > next_tick || !old_route_evidence_.empty()) {
+    return;
+  }
+  change_time_ = kNever;
+  for (const Label label : watched_labels_) {
+    if (const Entry& entry = entries_[label]; !entry.is_expired) {
+      change_time_ = std::min(change_time_, entry.confirmed_at + kMaxEvidenceAge);
+    }
+  }
 }
 
 void EvidenceTable::set_entry(Label label, TimePoint confirmed_at, const AgeLimit& limit) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "core/signaling/label_array.h"
+#include "core/signaling/label_bindings.h"
 #include "core/signaling/messages.h"
 
 namespace pomona {
@@ -87,6 +88,8 @@ class EvidenceTable {
   [[nodiscard]] std::vector<std::pair<Label, TimePoint>> take_repairs(TimePoint now);
   // Returns the watched hops whose evidence has expired or returned since the last call.
   [[nodiscard]] std::vector<Change> take_changes(TimePoint now);
+  // Postpones get_change_time() if it precedes `next_tick` and newer evidence permits that.
+  void update_change_time(TimePoint next_tick);
   // When take_changes next has a result, at the earliest.
   [[nodiscard]] TimePoint get_change_time() const { return change_time_; }
 
@@ -115,7 +118,7 @@ class EvidenceTable {
     TimePoint saturated_since;  // Since then, keepalives have had to wait for the window again and again.
     TimePoint quiet_until;      // No overdue list is reported before this time.
     TimePoint tick_time = kNever;
-    absl::flat_hash_map<Label, Label> labels_by_out_label;  // The hops that leave by this link.
+    LabelBindings bindings;
   };
 
   void set_entry(Label label, TimePoint confirmed_at, const AgeLimit& limit);

@@ -1,0 +1,59 @@
+// The hops that leave by one link, by the labels that its neighbor has assigned to them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "core/model/forwarding.h"
+
+namespace pomona {
+
+class LabelBindings {
+ public:
+  static constexpr Label kUnbound = UINT32_MAX;
+
+  void bind_label(Label out_label, Label label) {
+    labels_[out_label] = label;
+    last_list_.clear();
+  }
+
+  void unbind_label(Label out_label) {
+    labels_.erase(out_label);
+    last_list_.clear();
+  }
+
+  // Returns the incoming label of the hop, or kUnbound.
+  [[nodiscard]] Label find_label(Label out_label) const {
+    const auto match = labels_.find(out_label);
+    return match == labels_.end() ? kUnbound : match->second;
+  }
+
+  // The same, for each label of the neighbor's lists in turn. A list usually repeats the last one, and
+  // reading that in order costs a fraction of the cache misses of the hash table.
+  Label find_listed_label(Label out_label) {
+    if (list_index_ >= last_list_.size()) {
+      const bool is_repeated = !last_list_.empty() && last_list_.front().out_label == out_label;
+      list_index_ = is_repeated || last_list_.size() > labels_.size() ? 0 : last_list_.size();
+    }
+    if (list_index_ == last_list_.size()) {
+      last_list_.push_back({out_label, find_label(out_label)});
+    } else if (last_list_[list_index_].out_label != out_label) {
+      last_list_.resize(list_index_);
+      last_list_.push_back({out_label, find_label(out_label)});
+    }
+    return last_list_[list_index_++].label;
+  }
+
+ private:
+  struct ListEntry {
+    Label out_label = 0;
+    Label label = kUnbound;
+  };
+
+  std::vector<ListEntry> last_list_;
+  std::size_t list_index_ = 0;
+  absl::flat_hash_map<Label, Label> labels_;
+};
+
+}  // namespace pomona
