@@ -1,6 +1,7 @@
 #include "core/feedback/failure_diagnosis.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -38,90 +39,169 @@ std::vector<Candidate> find_best_candidates(const Graph& graph, SrlgIndex& srlg_
   return candidates;
 }
 
-// Returns the element of `list_elements(edge)` that the most of `failures` share, if those are more than
-// `best_count`, which it then raises.
-template <typename Element, typename ListElements>
-std::optional<Element> find_common_element(const std::vector<LinkFailure>& failures, std::size_t& best_count,
-                                           const ListElements& list_elements) {
+// A router or a site, and the failures that its loss explains.
+template <typename Element>
+struct CommonElement {
+  Element element{};
+  std::size_t failure_count = 0;
+};
+
+// Returns the result of `find_element` that the most of `failures` share.
+template <typename Element>
+CommonElement<Element> find_common_element(const std::vector<LinkFailure>& failures,
+                                           const auto& find_element) {
   std::map<Element, std::size_t> failure_counts;
-  std::optional<Element> best;
+  CommonElement<Element> best;
   for (const LinkFailure& failure : failures) {
-    for (const Element element : list_elements(failure.edge)) {
-      if (++failure_counts[element] > best_count) {
-        best_count = failure_counts[element];
-        best = element;
-      }
+    if (const std::optional<Element> element = find_element(failure);
+        element && ++failure_counts[*element] > best.failure_count) {
+      best = {*element, failure_counts[*element]};
     }
   }
   return best;
 }
 
-// Suspects a router or a site that explains more than `best_count` of `failures`, and removes those. Returns
-// false if there is none. A site must also explain more than any router.
-bool suspect_router_or_site(const Graph& graph, SrlgIndex& srlg_index, NodeIndex own_node,
-                            std::size_t best_count, std::vector<LinkFailure>& failures,
-                            FailureDiagnosis& diagnosis) {
-  const auto list_ends = [&](EdgeIndex edge) {
-    absl::InlinedVector<NodeIndex, 2> ends;
-    std::ranges::remove_copy(std::array{graph.get_edge(edge).from, graph.get_edge(edge).to},
-                             std::back_inserter(ends), own_node);
-    return ends;
-  };
-  const auto list_sites = [&](EdgeIndex edge) { return srlg_index.list_site_srlgs(edge); };
-  const auto erase_explained = [&](const auto& list_elements, auto element) {
-    std::erase_if(failures, [&](const LinkFailure& failure) {
-      return std::ranges::count(list_elements(failure.edge), element) > 0;
-    });
-  };
-  const auto router = find_common_element<NodeIndex>(failures, best_count, list_ends);
-  const auto site = find_common_element<GroupId>(failures, best_count, list_sites);
-  if (site) {
-    diagnosis.suspects.push_back(*site);
-    erase_explained(list_sites, *site);
-  } else if (router) {
-    diagnosis.suspected_routers.push_back(*router);
-    erase_explained(list_ends, *router);
-  }
-  return site || router;
-}
+// Explains the failures greedily: each step takes the cause of the most that remain.
+class Diagnoser {
+ public:
+  Diagnoser(const Graph& graph, SrlgIndex& srlg_index, std::span<const LinkFailure> failures,
+            NodeIndex own_node)
+      : graph_(graph),
+        srlg_index_(srlg_index),
+        own_node_(own_node),
+        failures_(failures),
+        unexplained_(failures.begin(), failures.end()) {}
 
-// The cut lies somewhere along the link, so the other links of its conduit end within about its delay.
-TimePoint compute_evidence_deadline(const Graph& graph, const LinkFailure& failure) {
-  return failure.time +
-         std::min(kMinEvidenceWait + Duration(graph.get_edge(failure.edge).delay_us), kMaxEvidenceWait);
-}
+  FailureDiagnosis run_diagnosis() && {
+    while (explain_failures()) {
+    }
+    return std::move(diagnosis_);
+  }
+
+ private:
+  // Returns false if the remaining failures have no common cause.
+  bool explain_failures() {
+    const std::vector<Candidate> candidates = find_best_candidates(graph_, srlg_index_, unexplained_);
+    const std::size_t srlg_count = candidates.empty() ? 1 : candidates.front().failure_count;
+    const auto find_router = std::bind_front(&Diagnoser::find_far_router, this);
+    const auto find_site = std::bind_front(&Diagnoser::find_far_site, this);
+    const auto find_own_site = std::bind_front(&Diagnoser::find_own_site, this);
+    const auto router = find_common_element<NodeIndex>(unexplained_, find_router);
+    const auto site = find_common_element<GroupId>(unexplained_, find_site);
+    const auto own_site = find_common_element<GroupId>(unexplained_, find_own_site);
+    const std::size_t best_count = std::max({srlg_count, router.failure_count, site.failure_count});
+    const auto is_in_site = [&](NodeIndex node) { return srlg_index_.encloses(site.element, node); };
+    const auto is_router = [&](NodeIndex node) { return node == router.element; };
+    // A larger cause that explains as much has further links, whose notifications may be on their way.
+    const bool is_site_rival = best_count > 1 && site.failure_count == best_count && !is_alive(is_in_site);
+
+    if (own_site.failure_count > best_count && !has_report_from_other_site()) {
+      diagnosis_.suspects.push_back(own_site.element);
+      erase_explained(true, [&](const LinkFailure& failure) { return find_own_site(failure).has_value(); });
+    } else if (site.failure_count > std::max(srlg_count, router.failure_count)) {
+      diagnosis_.suspects.push_back(site.element);
+      erase_explained(true, [&](const LinkFailure& failure) { return find_site(failure) == site.element; });
+    } else if (router.failure_count > srlg_count) {
+      diagnosis_.suspected_routers.push_back(router.element);
+      erase_explained(!is_site_rival,
+                      [&](const LinkFailure& failure) { return find_router(failure) == router.element; });
+    } else if (!candidates.empty()) {
+      const bool is_router_rival =
+          best_count > 1 && router.failure_count == best_count && !is_alive(is_router);
+      suspect_srlgs(candidates, is_site_rival || is_router_rival);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void suspect_srlgs(const std::vector<Candidate>& candidates, bool has_rival) {
+    for (const Candidate& candidate : candidates) {
+      (candidate.is_confirmed() ? diagnosis_.suspects : diagnosis_.unconfirmed_srlgs)
+          .push_back(candidate.srlg);
+    }
+    const bool is_certain = candidates.size() == 1 && candidates.front().is_confirmed() && !has_rival;
+    erase_explained(is_certain, [&](const LinkFailure& failure) {
+      return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+        return std::ranges::count(graph_.get_srlgs(failure.edge), candidate.srlg) > 0;
+      });
+    });
+  }
+
+  // The cut lies somewhere along the link, so the other failures of the same cause arrive within about its
+  // delay.
+  void erase_explained(bool is_certain, const std::function<bool(const LinkFailure&)>& is_explained) {
+    for (const LinkFailure& failure : unexplained_) {
+      if (!is_certain && is_explained(failure)) {
+        const Duration wait = kMinEvidenceWait + Duration(graph_.get_edge(failure.edge).delay_us);
+        diagnosis_.evidence_deadline =
+            std::max(diagnosis_.evidence_deadline, failure.time + std::min(wait, kMaxEvidenceWait));
+      }
+    }
+    std::erase_if(unexplained_, is_explained);
+  }
+
+  [[nodiscard]] std::optional<NodeIndex> find_far_router(const LinkFailure& failure) const {
+    const NodeIndex router = graph_.get_edge(failure.edge).to;
+    return failure.has_both_reports || router == own_node_ ? std::nullopt : std::optional(router);
+  }
+
+  [[nodiscard]] std::optional<GroupId> find_far_site(const LinkFailure& failure) const {
+    const Edge& edge = graph_.get_edge(failure.edge);
+    return failure.has_both_reports || srlg_index_.share_site(edge.to, own_node_)
+               ? std::nullopt
+               : find_crossed_site(failure, edge.to);
+  }
+
+  // The routers of a site that is cut off still hear each other.
+  [[nodiscard]] std::optional<GroupId> find_own_site(const LinkFailure& failure) const {
+    return find_crossed_site(failure, own_node_);
+  }
+
+  // Returns the site of `member` if the failed link leaves or enters it.
+  [[nodiscard]] std::optional<GroupId> find_crossed_site(const LinkFailure& failure, NodeIndex member) const {
+    for (const GroupId site : srlg_index_.list_site_srlgs(failure.edge)) {
+      if (srlg_index_.encloses(site, member)) {
+        return site;
+      }
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] bool has_report_from(const std::function<bool(NodeIndex)>& is_member) const {
+    return std::ranges::any_of(failures_, [&](const LinkFailure& failure) {
+      const Edge& edge = graph_.get_edge(failure.edge);
+      return is_member(edge.from) || (failure.has_both_reports && is_member(edge.to));
+    });
+  }
+
+  [[nodiscard]] bool has_report_from_other_site() const {
+    return has_report_from([this](NodeIndex node) { return !srlg_index_.share_site(node, own_node_); });
+  }
+
+  // Whether a router for which `is_member` holds has reported a failure, or still has a link to this one.
+  [[nodiscard]] bool is_alive(const std::function<bool(NodeIndex)>& is_member) const {
+    return has_report_from(is_member) ||
+           std::ranges::any_of(graph_.get_node(own_node_).out_edges, [&](EdgeIndex index) {
+             const Edge& edge = graph_.get_edge(index);
+             return edge.is_usable && is_member(edge.to) &&
+                    std::ranges::count(failures_, index, &LinkFailure::edge) == 0;
+           });
+  }
+
+  const Graph& graph_;
+  SrlgIndex& srlg_index_;
+  NodeIndex own_node_;
+  std::span<const LinkFailure> failures_;
+  std::vector<LinkFailure> unexplained_;
+  FailureDiagnosis diagnosis_;
+};
 
 }  // namespace
 
 FailureDiagnosis diagnose_failures(const Graph& graph, SrlgIndex& srlg_index,
-                                   std::vector<LinkFailure> failures, NodeIndex own_node) {
-  FailureDiagnosis diagnosis;
-  while (true) {
-    const std::vector<Candidate> candidates = find_best_candidates(graph, srlg_index, failures);
-    if (suspect_router_or_site(graph, srlg_index, own_node,
-                               candidates.empty() ? 1 : candidates.front().failure_count, failures,
-                               diagnosis)) {
-      continue;
-    }
-    if (candidates.empty()) {
-      return diagnosis;
-    }
-    for (const Candidate& candidate : candidates) {
-      (candidate.is_confirmed() ? diagnosis.suspects : diagnosis.unconfirmed_srlgs).push_back(candidate.srlg);
-    }
-    const bool is_certain = candidates.size() == 1 && candidates.front().is_confirmed();
-    std::erase_if(failures, [&](const LinkFailure& failure) {
-      const auto srlgs = graph.get_srlgs(failure.edge);
-      const bool is_explained = std::ranges::any_of(candidates, [&](const Candidate& candidate) {
-        return std::ranges::count(srlgs, candidate.srlg) > 0;
-      });
-      if (is_explained && !is_certain) {
-        diagnosis.evidence_deadline =
-            std::max(diagnosis.evidence_deadline, compute_evidence_deadline(graph, failure));
-      }
-      return is_explained;
-    });
-  }
+                                   std::span<const LinkFailure> failures, NodeIndex own_node) {
+  return Diagnoser(graph, srlg_index, failures, own_node).run_diagnosis();
 }
 
 }  // namespace pomona

@@ -1,7 +1,8 @@
 // Infers from the link failures of the last moments which conduit was cut, before its other links report.
 //
 // A link may run through several conduits, and may fail alone. So one failure proves nothing, and the SRLG
-// that explains the most failures is the suspect, unless one router or one site explains more.
+// that explains the most failures is the suspect, unless one router or one site at their far ends explains
+// more. An end that reports a failure is alive.
 #pragma once
 
 #include "core/feedback/srlg_index.h"
@@ -9,8 +10,9 @@
 namespace pomona {
 
 struct LinkFailure {
-  EdgeIndex edge = kNoEdge;  // Either direction.
+  EdgeIndex edge = kNoEdge;  // It leaves the router that has reported the failure.
   TimePoint time;
+  bool has_both_reports = false;  // The far end has reported it too.
 };
 
 struct FailureDiagnosis {
@@ -23,6 +25,6 @@ struct FailureDiagnosis {
 
 // `failures` has one entry for each link.
 FailureDiagnosis diagnose_failures(const Graph& graph, SrlgIndex& srlg_index,
-                                   std::vector<LinkFailure> failures, NodeIndex own_node = kNoNode);
+                                   std::span<const LinkFailure> failures, NodeIndex own_node);
 
 }  // namespace pomona

@@ -232,7 +232,9 @@ void TeDatabase::handle_graph_changes(const GraphChanges& changes) {
     last_link_change_time_ = context_.now.monotonic;
   }
   for (const EdgeIndex edge : changes.lost_edges) {
-    record_failure(edge);
+    // A record withdraws a link by clearing its own end's adjacency ID.
+    const EdgeIndex reverse = graph_.get_edge(edge).reverse;
+    record_failure(graph_.get_details(edge).adjacency_id != 0 && reverse != kNoEdge ? reverse : edge);
   }
   const bool is_structure_changed =
       std::exchange(structure_version_, graph_.get_structure_version()) != graph_.get_structure_version();
@@ -331,6 +333,10 @@ bool TeDatabase::has_failed(EdgeIndex edge) const {
 bool TeDatabase::record_failure(EdgeIndex edge) {
   const TimePoint now = context_.now.monotonic;
   last_failure_time_ = now;
+  if (const auto other = std::ranges::find(failures_, graph_.get_edge(edge).reverse, &LinkFailure::edge);
+      other != failures_.end() && !std::exchange(other->has_both_reports, true)) {
+    is_diagnosis_current_ = false;
+  }
   if (has_failed(edge)) {
     return false;
   }

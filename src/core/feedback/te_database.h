@@ -64,7 +64,8 @@ class TeDatabase {
   // Learns from a PathErr for the own path `edges`. Returns the edge that it names, or kNoEdge if that is
   // unknown.
   EdgeIndex record_path_error(EdgeList edges, const PathErrMessage& error);
-  // The link of `edge` has failed, whatever the database says. Returns whether that was unknown.
+  // The owner of `edge` has lost its link, whatever the database says. Returns whether the failure was
+  // unknown.
   bool record_failure(EdgeIndex edge);
   [[nodiscard]] bool has_failed(EdgeIndex edge) const;
   // The recent failures, and the number of all since the start.

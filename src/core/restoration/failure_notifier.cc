@@ -71,8 +71,43 @@ void FailureNotifier::fill_frame(LinkId link, wire::Frame& frame, std::size_t ma
   }
 }
 
-// It reaches the sites at the ends of the link's SRLGs. A link without one more likely fails with the router
-// at its far end, so then it reaches the sites of that router's neighbors.
+// Returns routers of the sites that must learn of the failure of `edge`. Some are listed more than once.
+std::vector<NodeIndex> FailureNotifier::list_receivers(EdgeIndex edge) {
+  const Graph& graph = ted_.get_graph();
+  SrlgIndex& index = ted_.get_srlg_index();
+  const NodeIndex own_node = ted_.get_own_node();
+  const NodeIndex far_end = graph.get_edge(edge).to;
+  std::vector<NodeIndex> receivers;
+  for (const GroupId srlg : graph.get_srlgs(edge)) {
+    for (const EdgeIndex member : graph.find_srlg_edges(srlg)) {
+      receivers.push_back(graph.get_edge(member).from);
+    }
+  }
+  const auto parallel_count = std::ranges::count_if(ted_.get_failures(), [&](const LinkFailure& failure) {
+    const Edge& failed = graph.get_edge(failure.edge);
+    return index.share_site(failed.from, own_node) && index.share_site(failed.to, far_end);
+  });
+  // One failure tells the other neighbors of the far site that theirs have a common cause. Those that have
+  // none pass it no further, so the cut of a conduit wakes few routers beyond its ends.
+  const bool is_first = parallel_count == 1 && index.share_site(graph.get_edge(edge).from, own_node);
+  // A link without an SRLG more likely fails with the router at its far end.
+  if (receivers.empty() || is_first) {
+    for (const EdgeIndex sibling : graph.get_node(far_end).out_edges) {
+      receivers.push_back(graph.get_edge(sibling).to);
+    }
+  }
+  for (const GroupId site : is_first ? index.list_site_srlgs(edge) : SrlgList()) {
+    for (const EdgeIndex member :
+         index.encloses(site, far_end) ? index.find_edges(site) : std::span<const EdgeIndex>()) {
+      receivers.push_back(graph.get_edge(member).from);
+    }
+  }
+  if (parallel_count > 0) {
+    receivers.push_back(own_node);
+  }
+  return receivers;
+}
+
 void FailureNotifier::forward_failure(EdgeIndex edge, LinkId arrival_link) {
   const Graph& graph = ted_.get_graph();
   const std::uint64_t adjacency_id = graph.get_details(edge).adjacency_id;
@@ -80,21 +115,9 @@ void FailureNotifier::forward_failure(EdgeIndex edge, LinkId arrival_link) {
     return;
   }
   SrlgIndex& index = ted_.get_srlg_index();
-  absl::InlinedVector<NodeIndex, 64> ends;
-  std::vector<bool> is_end(graph.get_nodes().size());
-  for (const GroupId srlg : graph.get_srlgs(edge)) {
-    for (const EdgeIndex member : graph.find_srlg_edges(srlg)) {
-      if (const NodeIndex end = graph.get_edge(member).from; !is_end[end]) {
-        is_end[end] = true;
-        ends.push_back(end);
-      }
-    }
-  }
-  if (ends.empty()) {
-    for (const EdgeIndex sibling : graph.get_node(graph.get_edge(edge).to).out_edges) {
-      ends.push_back(graph.get_edge(sibling).to);
-    }
-  }
+  std::vector<NodeIndex> ends = list_receivers(edge);
+  std::ranges::sort(ends);
+  ends.erase(std::ranges::unique(ends).begin(), ends.end());
   const wire::FailureNotification notification = make_notification(edge);
   for (const EdgeIndex own_edge : graph.get_node(ted_.get_own_node()).out_edges) {
     const LinkId link = graph.get_details(own_edge).link;

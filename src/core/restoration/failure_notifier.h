@@ -27,6 +27,7 @@ class FailureNotifier {
   // Returns kNoEdge if a record has superseded `notification`.
   [[nodiscard]] EdgeIndex find_failed_edge(const wire::FailureNotification& notification) const;
   [[nodiscard]] wire::FailureNotification make_notification(EdgeIndex edge) const;
+  [[nodiscard]] std::vector<NodeIndex> list_receivers(EdgeIndex edge);
   void forward_failure(EdgeIndex edge, LinkId arrival_link);
 
   TeDatabase& ted_;

@@ -214,5 +214,28 @@ TEST_F(SitePlans, CoverTheCutOfAllLinksThatLeaveASite) {
   EXPECT_FALSE(get_tunnel("a/inside").is_up);
 }
 
+// Each neighbor of the site x-y sees all links of one conduit fail. The plan of "east" leads through c to y.
+TEST_F(SitePlans, AreChosenAlthoughEachNeighborLosesOneConduit) {
+  start_network({{.name = "xy", .delay = 10us},
+                 {.name = "ax", .srlgs = {"west"}},
+                 {.name = "ay", .srlgs = {"west"}},
+                 {.name = "bx", .srlgs = {"east"}},
+                 {.name = "by", .srlgs = {"east"}},
+                 {.name = "cy", .srlgs = {"north"}},
+                 {.name = "bc", .srlgs = {"northeast"}},
+                 {.name = "ab", .metric = 100, .srlgs = {"south"}}});
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 100});
+  wait_for_convergence();
+
+  for (const char* link : {"ax", "ay", "bx", "by", "cy"}) {
+    cut_link(link);
+  }
+  run_for(10ms);
+
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ab"));
+  EXPECT_TRUE(get_events("a/t").back().setup.used_plan);
+  EXPECT_EQ(get_status("b").counters.at("repairs_searched"), 0);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -32,7 +32,7 @@ class FailureDiagnosisTest : public testing::Test {
       failures.push_back(
           {graph.find_edge(graph.find_node(make_router_id("a")), make_link_id(link)), kFailureTime});
     }
-    return diagnose_failures(graph, srlg_index, failures);
+    return diagnose_failures(graph, srlg_index, failures, graph.find_node(make_router_id("a")));
   }
 
   const std::map<std::string, std::vector<std::string>> srlgs_by_link{{"east", {"east"}},
@@ -73,6 +73,81 @@ TEST_F(FailureDiagnosisTest, FailuresInDifferentConduitsSuspectTheirCommonRouter
   const FailureDiagnosis diagnosis = diagnose({"east", "west", "indoor"});
   EXPECT_THAT(diagnosis.suspects, IsEmpty());
   EXPECT_EQ(diagnosis.suspected_routers.size(), 1);
+}
+
+// Router a shares a site with b, and x shares one with y. The other routers stand alone.
+class SiteDiagnosisTest : public testing::Test {
+ protected:
+  SiteDiagnosisTest() {
+    const std::map<std::string, std::vector<std::string>> srlgs_by_link{
+        {"ab", {}},        {"xy", {}},        {"ax", {"north"}}, {"by", {"north"}},
+        {"bx", {"south"}}, {"be", {"north"}}, {"cy", {"west"}},  {"ac", {"east"}}};
+    std::map<std::string, std::vector<AdvertisedLink>> links_by_router;
+    for (const auto& [name, srlgs] : srlgs_by_link) {
+      for (const std::size_t end : {0, 1}) {
+        links_by_router[name.substr(end, 1)].push_back({{.name = name,
+                                                         .neighbor = name.substr(1 - end, 1),
+                                                         .delay = Duration(srlgs.empty() ? 10 : 1000),
+                                                         .srlgs = srlgs},
+                                                        1});
+      }
+    }
+    for (const auto& [router, links] : links_by_router) {
+      graph.set_router(router, links);
+    }
+    direct_failures = {make_failure("a", "ax"), make_failure("b", "by")};
+  }
+
+  NodeIndex find_node(const std::string& router) { return graph.find_node(make_router_id(router)); }
+  LinkFailure make_failure(const std::string& reporter, const std::string& link) {
+    return {graph.find_edge(find_node(reporter), make_link_id(link)), kFailureTime};
+  }
+  GroupId find_site(const std::string& reporter, const std::string& link) {
+    return srlg_index.list_site_srlgs(make_failure(reporter, link).edge).front();
+  }
+  FailureDiagnosis diagnose(const std::vector<LinkFailure>& failures) {
+    return diagnose_failures(graph, srlg_index, failures, find_node("a"));
+  }
+
+  Graph graph;
+  SrlgIndex srlg_index{graph};
+  std::vector<LinkFailure> direct_failures;
+};
+
+TEST_F(SiteDiagnosisTest, AConduitThatTiesWithTheFarSiteWaits) {
+  const FailureDiagnosis diagnosis = diagnose(direct_failures);
+  EXPECT_THAT(diagnosis.suspects, ElementsAre(make_group_id("north")));
+  EXPECT_GT(diagnosis.evidence_deadline, kFailureTime);
+}
+
+TEST_F(SiteDiagnosisTest, ALinkToAThirdSiteConfirmsTheConduit) {
+  direct_failures.push_back(make_failure("b", "be"));
+  EXPECT_LT(diagnose(direct_failures).evidence_deadline, kFailureTime);
+}
+
+TEST_F(SiteDiagnosisTest, AReportOfTheFarSiteConfirmsTheConduit) {
+  direct_failures.front().has_both_reports = true;
+  EXPECT_LT(diagnose(direct_failures).evidence_deadline, kFailureTime);
+}
+
+TEST_F(SiteDiagnosisTest, AFailureOfAnotherNeighborConfirmsTheSite) {
+  direct_failures.push_back(make_failure("c", "cy"));
+  const FailureDiagnosis diagnosis = diagnose(direct_failures);
+  EXPECT_THAT(diagnosis.suspects, ElementsAre(find_site("y", "cy")));
+  EXPECT_LT(diagnosis.evidence_deadline, kFailureTime);
+}
+
+TEST_F(SiteDiagnosisTest, NeitherAReporterNorItsSiteIsSuspectedBeforeTheFarSite) {
+  const FailureDiagnosis diagnosis = diagnose({make_failure("b", "by"), make_failure("b", "bx")});
+  EXPECT_THAT(diagnosis.suspects, ElementsAre(find_site("y", "cy")));
+  EXPECT_THAT(diagnosis.suspected_routers, IsEmpty());
+}
+
+TEST_F(SiteDiagnosisTest, TheOwnSiteIsSuspectedUntilAnotherSiteReports) {
+  direct_failures.push_back(make_failure("a", "ac"));
+  EXPECT_THAT(diagnose(direct_failures).suspects, ElementsAre(find_site("a", "ac")));
+  direct_failures.front().has_both_reports = true;
+  EXPECT_THAT(diagnose(direct_failures).suspects, ElementsAre(make_group_id("north"), make_group_id("east")));
 }
 
 TEST(SrlgIndexTest, SitesFollowTheDeclaredDelays) {
