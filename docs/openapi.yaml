@@ -521,6 +521,17 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/restart:
+    post:
+      operationId: restartRouter
+      summary: Restart with the program and the configuration on the disk, and interrupt no tunnel
+      description: A program or file that cannot take over gets 409. The status shows how the restart ends.
+      responses:
+        "204": {description: The restart has begun.}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/recover:
     post:
       operationId: recoverRequestLog
@@ -916,6 +927,8 @@ components:
         max_tunnels: {type: integer, description: The most tunnels that the router saves.}
         has_pending_work: {type: boolean, description: "A request, a setup or a scheduled move is unfinished."}
         has_pending_moves: {type: boolean, description: The part of that work that moves tunnels which are up.}
+        restarting: {type: boolean, description: "The router prepares a restart, or its links have not resumed yet."}
+        restart_error: {type: string, description: "Why the last restart was given up, or has returned to the previous program."}
         replicas:
           type: array
           items:

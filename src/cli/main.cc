@@ -20,6 +20,7 @@ int main(int argument_count, char** arguments) {
   pomona::add_lab_commands(application);
   pomona::add_config_command(application);
   pomona::add_replica_commands(application);
+  pomona::add_restart_command(application);
   pomona::add_sim_commands(application);
   pomona::add_check_command(application);
   pomona::add_workload_command(application);

@@ -6,6 +6,7 @@ namespace pomona {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(500);
+constexpr Duration kReconnectDelay = std::chrono::milliseconds(5);
 constexpr Duration kConfirmationInterval = kSwitchLeaseTime / 6;
 
 TimePoint read_steady_clock() {
@@ -84,7 +85,8 @@ void Forwarder::lose_router(const std::string& message, Duration retry_delay) {
 // The pages of the stream and of confirm_mirror overlap.
 bool Forwarder::apply_page(ApiResult<EventPage> page) {
   if (is_following_ && !page) {
-    lose_router(page.error().message);
+    // After a restart, the router's Resvs wait for this forwarder.
+    lose_router(page.error().message, kReconnectDelay);
   } else if (is_following_ && page->missed_count > 0) {
     // A large restoration overflows the router's events, and its traffic waits for the table.
     lose_router("it has restarted, or dropped events", Duration{});

@@ -59,6 +59,9 @@ void run_script(FuzzNetwork& network) {
   network.submit_command("c", SetLoads{{{"cd", 500}}});
   network.run_for(900ms);
 
+  network.submit_command("c", RestartRouter{});
+  network.run_for(700ms);
+
   network.submit_command("a", PatchTunnel{"small", {.bandwidth_mbps = 200}});
   network.submit_command("a", DeleteTunnel{"large"});
   network.apply_action(KillRouterAction{"b"});

@@ -1,6 +1,7 @@
 """Runs `pomona` and small labs for the tests. conftest.py offers these as fixtures."""
 import json
 import os
+import shutil
 import socket
 import ssl
 import subprocess
@@ -13,6 +14,7 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = Path(os.environ.get("POMONA_BIN", SOURCE_DIRECTORY / "build" / "bin")).resolve()
 POMONA = BIN_DIRECTORY / "pomona"
 POMONAD = BIN_DIRECTORY / "pomonad"
+HAS_SWITCH = os.geteuid() == 0 and shutil.which("ovs-vswitchd", path=os.environ["PATH"] + ":/usr/sbin")
 
 # The tests listen below the kernel's ephemeral ports. POMONA_TEST_PORTS=FIRST-LAST chooses another range.
 FIRST_PORT, LAST_PORT = map(int, os.environ.get("POMONA_TEST_PORTS", "27000-31999").split("-"))

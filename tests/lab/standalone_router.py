@@ -67,9 +67,9 @@ capacity_mbps = 1000
         command = [POMONAD, "--reload", str(self.process.pid)]
         return subprocess.run(command, capture_output=True, text=True, timeout=60)
 
-    def start(self, environment=None):
+    def start(self, environment=None, program=POMONAD):
         with open(self.directory / "log", "w") as log:
-            self.process = subprocess.Popen([POMONAD, "--config", self.config_file], stderr=log,
+            self.process = subprocess.Popen([program, "--config", self.config_file], stderr=log,
                                             env=environment)
         wait_until(lambda: "event=started" in self.read_log() or self.process.poll() is not None)
         assert self.process.poll() is None, self.read_log()

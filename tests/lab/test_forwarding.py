@@ -1,4 +1,5 @@
 """Real packets over a private Open vSwitch: `lab up --forwarding`, `pomona forward` and `lab ping`."""
+import itertools
 import json
 import os
 import re
@@ -9,9 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from lab_harness import POMONA, SOURCE_DIRECTORY, make_link, make_ring, make_topology, run_pomona, wait_until
+from lab_harness import (HAS_SWITCH, POMONA, SOURCE_DIRECTORY, make_link, make_ring, make_topology,
+                         run_pomona, wait_until)
 
-HAS_SWITCH = os.geteuid() == 0 and shutil.which("ovs-vswitchd", path=os.environ["PATH"] + ":/usr/sbin")
 needs_switch = pytest.mark.skipif(not HAS_SWITCH, reason="forwarding needs root and Open vSwitch")
 PACKET_COUNT = 1500
 
@@ -107,6 +108,18 @@ def test_a_resize_and_a_drain_lose_no_packet(lab):
     result = ping_during(lab, resize_and_drain)
     assert result["sent"] == result["received"] > PACKET_COUNT and result["misdelivered"] == 0
     assert list_labels(lab, 1) == []
+
+
+@needs_switch
+def test_a_restart_of_every_router_during_resizes_loses_no_packet(lab):
+    def restart_and_resize():
+        with subprocess.Popen([POMONA, "--lab", lab.directory, "router", "restart", "--all"]) as restart:
+            for bandwidth_mbps in itertools.takewhile(lambda _: restart.poll() is None, itertools.count(100)):
+                lab.run("tunnel", "resize", "r0/video", bandwidth_mbps, expected_status=None)
+        assert restart.returncode == 0
+        wait_until_bridges_equal_tables(lab)
+    result = ping_during(lab, restart_and_resize)
+    assert result["sent"] == result["received"] > PACKET_COUNT and result["misdelivered"] == 0
 
 
 @needs_switch

@@ -2,7 +2,7 @@
 import re
 import subprocess
 
-from lab_harness import BIN_DIRECTORY, SOURCE_DIRECTORY
+from lab_harness import BIN_DIRECTORY, HAS_SWITCH, SOURCE_DIRECTORY
 
 TUTORIAL = (SOURCE_DIRECTORY / "docs" / "tutorial.md").read_text()
 
@@ -13,7 +13,7 @@ def list_blocks(language):
 
 def test_commands_succeed_and_print_what_the_page_shows(create_lab, tmp_path):
     lab = create_lab()
-    script = "".join(list_blocks("sh"))
+    script = "".join(block for block in list_blocks("sh") if HAS_SWITCH or "--forwarding" not in block)
     script = script.replace("$PWD/build/bin", str(BIN_DIRECTORY))
     script = script.replace("/tmp/tutorial/lab", str(lab.directory))
     script = script.replace("/tmp/tutorial", str(tmp_path / "tutorial"))

@@ -21,6 +21,7 @@ struct RetainedAdjacency {
   std::uint64_t id = 0;
   std::uint64_t nonce = 0;  // For the next connection.
   TimePoint deadline;
+  bool is_imported = false;  // It is this end that has restarted.
 };
 
 // One instance serves both roles on one connection.

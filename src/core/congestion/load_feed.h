@@ -24,6 +24,9 @@ class LoadFeed {
   [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }
   // The time since the feed last set the load of `link`, or nullopt if it never has.
   [[nodiscard]] std::optional<Duration> get_sample_age(LinkId link) const;
+  [[nodiscard]] TimePoint get_expiry(LinkId link) const {
+    return links_.contains(link) ? links_.at(link).expiry : kNever;
+  }
   [[nodiscard]] std::uint64_t get_expiration_count() const { return expiration_count_; }
 
  private:

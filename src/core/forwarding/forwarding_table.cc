@@ -38,6 +38,15 @@ ForwardingView ForwardingTable::get_view() {
   return view;
 }
 
+// Resvs may wait for the forwarder before it has read the table again.
+void ForwardingTable::finish_import(bool was_publishing) {
+  label_range_.handle_import();
+  label_range_.update_stored_end();
+  if (was_publishing) {
+    std::ignore = get_view();
+  }
+}
+
 Reply ForwardingTable::handle_acknowledgment(const AcknowledgeForwarding& acknowledgment) {
   if (acknowledgment.boot_id != boot_id_ || !is_publishing_ || acknowledgment.version > version_) {
     return make_error(

@@ -20,6 +20,10 @@ class ForwardingTable {
   [[nodiscard]] ForwardingView get_view();
   [[nodiscard]] Reply handle_acknowledgment(const AcknowledgeForwarding& acknowledgment);
 
+  [[nodiscard]] bool is_publishing() const { return is_publishing_; }
+  // Follows the import of a restart's hops and tunnels. `was_publishing` is that of the previous process.
+  void finish_import(bool was_publishing);
+
   // Ends every slice that has changed a hop or a tunnel.
   void finish_slice();
   // Releases the Resvs whose entries were already programmed, and all if the forwarder is late.

@@ -16,6 +16,8 @@ class LabelRange {
   // Keeps the stored end well ahead of the assigned labels. Stores nothing until the allocator is in its
   // range.
   void update_stored_end();
+  // The allocator has taken over the range of the previous process.
+  void handle_import() { stored_size_ = 0; }
 
  private:
   Context& context_;

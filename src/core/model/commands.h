@@ -90,6 +90,9 @@ struct EraseLogCopy {
   std::string owner;
 };
 
+// Starts a restart that interrupts no tunnel. The status shows how it ends.
+struct RestartRouter {};
+
 // A forwarder's switch has every change of the forwarding table up to `version`.
 struct AcknowledgeForwarding {
   std::uint64_t boot_id = 0;
@@ -98,9 +101,9 @@ struct AcknowledgeForwarding {
   bool operator==(const AcknowledgeForwarding&) const = default;
 };
 
-using Command =
-    std::variant<PutTunnel, PatchTunnel, DeleteTunnel, PreviewTunnel, TraceTunnel, ReoptimizeTunnels,
-                 SetLoads, SetDrain, Reconfigure, RecoverRequestLog, EraseLogCopy, AcknowledgeForwarding>;
+using Command = std::variant<PutTunnel, PatchTunnel, DeleteTunnel, PreviewTunnel, TraceTunnel,
+                             ReoptimizeTunnels, SetLoads, SetDrain, Reconfigure, RecoverRequestLog,
+                             EraseLogCopy, AcknowledgeForwarding, RestartRouter>;
 
 struct Done {};
 

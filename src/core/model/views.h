@@ -163,6 +163,8 @@ struct StatusView {
   bool has_unadvertised_changes = false;  // An own record waits for its pacing timer.
   bool has_pending_work = false;          // A request, a setup or a scheduled move is unfinished.
   bool has_pending_moves = false;         // The part of that work that moves tunnels which are up.
+  bool is_restarting = false;             // From RestartRouter until the adjacencies have resumed.
+  std::string restart_error;              // Why the last restart was given up, or empty.
   std::vector<ReplicaView> replicas;
   std::vector<Drain> drains;
   // The daemon sets these six.

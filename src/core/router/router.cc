@@ -82,6 +82,7 @@ std::vector<std::string> Router::get_replica_names() const {
 void Router::handle_storage_synced(std::uint64_t sequence) {
   modules_->report_evidence();
   modules_->begin_input().log.handle_storage_synced(sequence);
+  modules_->restart.handle_storage_synced(sequence);
   modules_->propagate_log_changes();
 }
 
@@ -185,6 +186,7 @@ StatusView Router::get_status() {
   modules_->head_end.fill_status(status);
   modules_->congestion.fill_status(status);
   modules_->forwarding.fill_status(status);
+  modules_->restart.fill_status(status);
   status.counters["path_searches"] = modules_->ted.get_finder().get_search_count();
   for (std::size_t index = 0; index < kWorkClassCount; ++index) {
     status.counters[fmt::format("work_units_{}", get_enum_names(WorkClass{})[index])] =

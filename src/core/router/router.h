@@ -58,6 +58,13 @@ class Router {
   // A tunnel's write, which may wait for earlier ones, does not start if `is_abandoned` returns true.
   void set_abandonment_check(std::function<bool(RequestId)> is_abandoned);
 
+  // These three are called between slices. After the command RestartRouter, the host ends the process once it
+  // is ready, and passes the export to the next one. That imports it before its first slice, on the same
+  // monotonic clock, and is unusable after an error. An earlier export serves only to rehearse the import.
+  [[nodiscard]] bool is_ready_for_handover() const;
+  [[nodiscard]] std::string export_handover();
+  [[nodiscard]] tl::expected<void, std::string> import_handover(std::string_view bytes);
+
   // Tunnel queries fail with kNotReady until the request log has caught up, and once it is superseded.
   [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnels();
   // The first `max_count` tunnels whose names follow `after_name`.

@@ -23,6 +23,10 @@ void Router::Modules::execute_command(RequestId request, Command command) {
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
+  if (auto error = restart.find_command_error(command)) {
+    context.send_reply(request, tl::unexpected(std::move(*error)));
+    return;
+  }
   std::visit(Overloaded{
                  [&](PutTunnel& write) { head_end.submit_write(request, std::move(write)); },
                  [&](PatchTunnel& write) { head_end.submit_write(request, std::move(write)); },
@@ -44,6 +48,7 @@ void Router::Modules::execute_command(RequestId request, Command command) {
                  [&](AcknowledgeForwarding& acknowledgment) {
                    context.send_reply(request, forwarding.handle_acknowledgment(acknowledgment));
                  },
+                 [&](RestartRouter&) { context.send_reply(request, begin_restart()); },
                  [&](RecoverRequestLog&) {
                    log.recover_accepting_data_loss();
                    propagate_log_changes();

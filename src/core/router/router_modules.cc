@@ -67,6 +67,11 @@ Router::Modules& Router::Modules::begin_input() {
 
 void Router::Modules::propagate_changes() {
   propagate_adjacency_changes();
+  propagate_graph_changes();
+  head_end.handle_messages();
+}
+
+void Router::Modules::propagate_graph_changes() {
   if (link_state.take_drain_change()) {
     apply_drains();
   }
@@ -80,15 +85,18 @@ void Router::Modules::propagate_changes() {
   if (changes.has_external_trigger()) {
     congestion.handle_external_trigger(/*has_link_returned=*/!changes.gained_edges.empty());
   }
-  head_end.handle_messages();
+}
+
+void Router::Modules::handle_adjacency_up(LinkId link) {
+  signaling.handle_adjacency_up(link);
+  datagrams.handle_adjacency_up(link);
 }
 
 void Router::Modules::propagate_adjacency_changes() {
   for (const AdjacencyChange& change : link_state.take_adjacency_changes()) {
     const LinkId link = change.link;
     if (change.is_up) {
-      signaling.handle_adjacency_up(link);
-      datagrams.handle_adjacency_up(link);
+      handle_adjacency_up(link);
     } else {
       signaling.handle_adjacency_down(link);
       restoration.handle_adjacency_down(link, change.is_silent);

@@ -7,6 +7,7 @@
 #include "core/feedback/scarcity_reports.h"
 #include "core/forwarding/forwarding_table.h"
 #include "core/link_state/link_state.h"
+#include "core/restart/restart_control.h"
 #include "core/restoration/restoration.h"
 #include "core/restoration/srlg_planning.h"
 #include "core/restoration/ted_transit_router.h"
@@ -26,6 +27,8 @@ struct Router::Modules {
   // Passes what an input changed from module to module: adjacencies, the graph, then the head-end's messages.
   void propagate_changes();
   void propagate_adjacency_changes();
+  void handle_adjacency_up(LinkId link);
+  void propagate_graph_changes();
   void propagate_ledger_changes();
   // Call after each input of the request log.
   void propagate_log_changes();
@@ -65,6 +68,9 @@ struct Router::Modules {
   void refuse_reconfiguration(RequestId request, CommandError error);
   void finish_reconfiguration(CapacityChangeResult result);
 
+  // In router_restart.cc.
+  [[nodiscard]] Reply begin_restart();
+
   RouterSettings settings;
   Context context;
   const std::uint64_t boot_id;
@@ -82,6 +88,8 @@ struct Router::Modules {
   HeadEnd head_end;
   CongestionControl congestion;
   ForwardingTable forwarding;
+  RestartControl restart{
+      {context, settings, ledger, link_state, signaling, log, head_end, congestion, forwarding}};
 
   // The settings that wait until the request log has stored their replica set.
   std::optional<std::pair<RequestId, RouterSettings>> unsynced_reconfiguration;

@@ -64,6 +64,9 @@ void Router::Modules::add_tasks() {
                                       .is_optional = true,
                                       .get_deadline = [this] { return planning.get_next_deadline(); },
                                       .run = [this] { planning.run_due_work(); }});
+  scheduler.add_task({.work_class = WorkClass::kRequest,
+                      .get_deadline = [this] { return restart.get_next_deadline(); },
+                      .run = [this] { restart.run_due_work(); }});
   // These two publish what the tasks above have reserved, released and appended.
   flooding_task = scheduler.add_task({.work_class = WorkClass::kFlooding,
                                       .trigger = TaskTrigger::kChange,

@@ -51,7 +51,7 @@ void move_label(absl::flat_hash_map<LinkId, absl::btree_set<Label>>& labels_by_l
 
 }  // namespace
 
-Hop& HopTable::insert(PathMessage path, Upstream upstream, Downstream downstream) {
+Hop& HopTable::insert(PathMessage path, Upstream upstream, Downstream downstream, Label imported_label) {
   if (free_slots_.empty()) {
     free_slots_.push_back(&slots_.emplace_back());
   }
@@ -63,7 +63,7 @@ Hop& HopTable::insert(PathMessage path, Upstream upstream, Downstream downstream
   if (path.carries_packets) {
     allocator_.enter_range();
   }
-  const Label label = allocator_.allocate_label();
+  const Label label = imported_label != 0 ? imported_label : allocator_.allocate_label();
   hops_by_label_.set_value(label, &hop);
   hop.in_label = label;
   hop.path = std::move(path);
@@ -104,11 +104,7 @@ void HopTable::set_downstream(Hop& hop, Downstream state) {
 std::vector<Label> HopTable::start_recording_changes() {
   records_changes_ = true;
   std::vector<Label> labels;
-  for (const Hop& hop : slots_) {
-    if (hop.in_label != 0) {
-      labels.push_back(hop.in_label);
-    }
-  }
+  for_each_hop([&](const Hop& hop) { labels.push_back(hop.in_label); });
   return labels;
 }
 

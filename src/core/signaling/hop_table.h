@@ -22,7 +22,8 @@ struct HopChange {
 class HopTable {
  public:
   // Requires that path.lsp is absent and that the table is not full. References stay valid until erase.
-  Hop& insert(PathMessage path, Upstream upstream, Downstream downstream);
+  // An `imported_label` is one that the allocator already counts as assigned.
+  Hop& insert(PathMessage path, Upstream upstream, Downstream downstream, Label imported_label = 0);
   void erase(Hop& hop);
   // These abort unless the state machine has the transition.
   void set_upstream(Hop& hop, Upstream state);
@@ -44,6 +45,15 @@ class HopTable {
   [[nodiscard]] std::uint64_t get_change_count(LinkId link) const;
   // Counts a change of `hop`. The functions above do so themselves.
   void count_change(const Hop& hop);
+
+  // `visit` must not insert or erase a hop.
+  void for_each_hop(const auto& visit) const {
+    for (const Hop& hop : slots_) {
+      if (hop.in_label != 0) {
+        visit(hop);
+      }
+    }
+  }
 
   [[nodiscard]] std::size_t size() const { return hops_by_lsp_.size(); }
   [[nodiscard]] bool is_full() const { return allocator_.is_exhausted(); }

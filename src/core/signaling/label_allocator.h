@@ -9,6 +9,10 @@
 
 namespace pomona {
 
+namespace wire {
+class HandoverLabels;
+}
+
 class LabelAllocator {
  public:
   // The next boot needs labels outside the range of this one.
@@ -29,6 +33,10 @@ class LabelAllocator {
   void release_label(Label label);
   // Starts the quarantine of the labels that were released since the last call, and ends the expired ones.
   void update_quarantine(TimePoint now);
+
+  // In signaling_handover.cc. An import replaces the whole state.
+  void export_labels(wire::HandoverLabels& labels) const;
+  void import_labels(const wire::HandoverLabels& labels);
 
  private:
   struct Quarantine {

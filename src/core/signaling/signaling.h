@@ -14,6 +14,11 @@
 
 namespace pomona {
 
+namespace wire {
+class Handover;
+class HandoverHop;
+}  // namespace wire
+
 // kOverdue has let a Resv time out, and has not caught up since.
 enum class ForwarderState : std::uint8_t { kAbsent, kCurrent, kOverdue };
 
@@ -77,6 +82,17 @@ class Signaling {
   void report_evidence_changes();
   [[nodiscard]] EvidenceTable& get_evidence() { return evidence_; }
 
+  // Restart calls, in signaling_handover.cc. Lower limits make the routers downstream send fresher evidence.
+  void lower_age_limits(bool only_old_evidence);
+  void restore_age_limits();
+  // Names a hop that cannot pass to another process before a neighbor has sent something.
+  [[nodiscard]] std::optional<std::string> find_handover_obstacle() const;
+  // Whether anything but hops remains, which export_hops would lose.
+  [[nodiscard]] bool has_unsent_state() const;
+  void export_hops(wire::Handover& handover);
+  // Requires the adjacencies of `handover`, and no hop.
+  [[nodiscard]] tl::expected<void, std::string> import_hops(const wire::Handover& handover);
+
   [[nodiscard]] const HopTable& get_hops() const { return hops_; }
   [[nodiscard]] HopTable& get_hops() { return hops_; }
   void fill_status(StatusView& status) const;
@@ -105,6 +121,11 @@ class Signaling {
   void send_notice(Hop& hop, NoticeMessage notice);
   void forward_decline(Hop& hop, NoticeMessage notice);
   void forward_probe(const Hop& hop, ProbeMessage probe);
+
+  [[nodiscard]] Duration compute_restart_age_limit(const Hop& hop) const;
+  [[nodiscard]] bool has_old_evidence(const Hop& hop) const;
+  [[nodiscard]] tl::expected<void, std::string> import_hop(const wire::HandoverHop& encoded);
+  void import_evidence(const Hop& hop, TimePoint evidence_time, const AgeLimit& limit);
 
   const Context& context_;
   const RouterSettings& settings_;

@@ -9,6 +9,10 @@
 
 namespace pomona {
 
+namespace wire {
+class HandoverTunnel;
+}
+
 class HeadEnd {
  public:
   HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& ted, Signaling& signaling,
@@ -47,6 +51,12 @@ class HeadEnd {
   [[nodiscard]] TimePoint get_next_deadline() const;
   void fill_status(StatusView& status) const;
 
+  // In head_end_handover.cc. The first names a write or a setup that a restart would lose.
+  [[nodiscard]] std::optional<std::string> find_handover_obstacle() const;
+  void export_tunnels(wire::Handover& handover) const;
+  // Requires the hops and the graph of `handover`, and no tunnel.
+  [[nodiscard]] tl::expected<void, std::string> import_tunnels(const wire::Handover& handover);
+
  private:
   // `tunnel` is null for an unknown LSP.
   struct LspOwner {
@@ -54,6 +64,7 @@ class HeadEnd {
     LspRole role = LspRole::kActive;
   };
 
+  void import_tunnel(const wire::HandoverTunnel& encoded, TunnelSpec spec);
   // May erase the tunnel of `result`.
   void finish_setup(std::optional<SetupResult> result);
 

@@ -250,6 +250,10 @@ void reload_configuration(const Call& call) {
   call.services.backend.reload_configuration(call.make_reply_handler());
 }
 
+void restart_router(const Call& call) {
+  call.submit_command(RestartRouter{});
+}
+
 void require_data_loss_consent(const Call& call) {
   if (!call.get_body<RecoverBody>().accept_data_loss) {
     throw InvalidRequest("accept_data_loss must be true: this call can lose acknowledged requests");
@@ -312,6 +316,7 @@ constexpr auto kEndpoints = std::to_array<Endpoint>({
      Cost::kLow,
      {"after", "boot_id", "kind", "follow", "batch_ms"}},
     {"POST", {"v1", "reload"}, Access::kAdmin, reload_configuration},
+    {"POST", {"v1", "restart"}, Access::kAdmin, restart_router},
     {"POST", {"v1", "recover"}, Access::kAdmin, recover_request_log},
     {"POST", {"v1", "logs", "*", "erase"}, Access::kAdmin, erase_log_copy},
     {"GET", {"metrics"}, Access::kReadOnly, get_metrics},

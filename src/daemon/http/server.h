@@ -47,6 +47,7 @@ class HttpServer {
   // with which an operator observes or relieves the router are still served.
   void set_load_shedding(bool is_enabled);
 
+  [[nodiscard]] HttpListener& get_listener() { return *listener_; }
   [[nodiscard]] std::uint16_t get_port() const;
 
  private:

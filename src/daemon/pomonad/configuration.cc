@@ -65,7 +65,7 @@ std::optional<std::string> find_restart_only_change(const RouterConfig& current,
         std::pair("listen", current.listen != next.listen),
         std::pair("api.listen", current.api.listen != next.api.listen)}) {
     if (is_changed) {
-      return fmt::format("{} changed, which needs a restart", key);
+      return fmt::format("{} changed, which needs a restart that stops the process", key);
     }
   }
   return std::nullopt;
@@ -207,6 +207,25 @@ tl::expected<Configuration, std::string> load_next_configuration(const Configura
     return tl::unexpected(*error);
   }
   return configuration;
+}
+
+tl::expected<Configuration, std::string> load_restart_configuration(std::string_view running,
+                                                                    const std::filesystem::path& file) {
+  auto next = load_configuration(file);
+  const auto current = parse_router_config(running, file);
+  if (const auto error = !next      ? next.error()
+                         : !current ? current.error()
+                                    : find_restart_only_change(*current, next->router)) {
+    return tl::unexpected(*error);
+  }
+  return next;
+}
+
+tl::expected<Configuration, std::string> load_running_configuration(std::string_view running,
+                                                                    const std::filesystem::path& file) {
+  return parse_router_config(running, file).and_then([&](const RouterConfig& config) {
+    return complete_configuration(config, file);
+  });
 }
 
 tl::expected<Configuration, std::string> reload_secrets(const Configuration& current,

@@ -33,6 +33,14 @@ tl::expected<Configuration, std::string> load_start_configuration(const std::fil
 tl::expected<Configuration, std::string> load_next_configuration(const Configuration& current,
                                                                  const std::filesystem::path& file);
 
+// Like load_configuration, for a restart that keeps the listeners and the data directory of `running`, which
+// is the TOML of a handover.
+tl::expected<Configuration, std::string> load_restart_configuration(std::string_view running,
+                                                                    const std::filesystem::path& file);
+// Returns the configuration of `running` itself.
+tl::expected<Configuration, std::string> load_running_configuration(std::string_view running,
+                                                                    const std::filesystem::path& file);
+
 // Returns `current` with the keys, tokens and certificate that `file` names, or else those of `current`, read
 // anew. A revoked secret must not stay valid because the rest of the file, or another secret, is refused.
 tl::expected<Configuration, std::string> reload_secrets(const Configuration& current,

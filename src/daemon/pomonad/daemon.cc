@@ -11,9 +11,10 @@
 namespace pomona {
 
 tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_file,
-                                            const Configuration& configuration, const SignalReceiver& signals,
-                                            Log& log) {
-  auto resources = open_resources(configuration.router);
+                                            const Configuration& configuration,
+                                            std::optional<ProcessHandover>& handover,
+                                            const SignalReceiver& signals, Log& log) {
+  auto resources = open_resources(configuration.router, handover);
   if (!resources) {
     return tl::unexpected(resources.error());
   }
@@ -21,17 +22,26 @@ tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_
   std::ignore = configuration.refusal ? store_spare_record(config.data_directory, config)
                                       : store_refused_reload(config.data_directory, config, std::nullopt);
   Daemon daemon(config_file, configuration, std::move(*resources), signals, log);
-  auto http = HttpServer::listen(daemon.loop_.get_io_context(), configuration.http, daemon,
-                                 daemon.host_.get_boot_id());
+  HttpSettings http_settings = configuration.http;
+  if (handover) {
+    if (auto result = daemon.import_handover(*handover); !result) {
+      return result;
+    }
+    http_settings.listener.inherited_socket = handover->api_socket.get();
+  }
+  auto http =
+      HttpServer::listen(daemon.loop_.get_io_context(), http_settings, daemon, daemon.host_.get_boot_id());
   if (!http) {
     return tl::unexpected(http.error());
   }
   daemon.http_ = std::move(*http);
-  daemon.serve_until_stopped();
+  handover.reset();
+  handover = daemon.serve_until_stopped();
   return {};
 }
 
-tl::expected<Daemon::Resources, std::string> Daemon::open_resources(const RouterConfig& config) {
+tl::expected<Daemon::Resources, std::string> Daemon::open_resources(
+    const RouterConfig& config, const std::optional<ProcessHandover>& handover) {
   auto store = Store::open(config.data_directory);
   if (!store) {
     return tl::unexpected(store.error());
@@ -45,8 +55,9 @@ tl::expected<Daemon::Resources, std::string> Daemon::open_resources(const Router
         fmt::format("the data directory {} {}; correct the configuration, or move the directory away",
                     config.data_directory.string(), *conflict));
   }
-  return open_listener(config.listen).map([&](FileDescriptor listener) {
-    return Resources{std::move(listener), std::move(*store), std::move(*stored_state)};
+  auto listener = handover ? FileDescriptor(dup(handover->link_socket.get())) : open_listener(config.listen);
+  return std::move(listener).map([&](FileDescriptor socket) {
+    return Resources{std::move(socket), std::move(*store), std::move(*stored_state)};
   });
 }
 
@@ -74,7 +85,7 @@ Daemon::Daemon(std::filesystem::path config_file, const Configuration& configura
   submit_configured_loads();
 }
 
-void Daemon::serve_until_stopped() {
+std::optional<ProcessHandover> Daemon::serve_until_stopped() {
   log_.write_entry(
       LogLevel::kInfo, "started",
       fmt::format("router {}, version {}, links on {}, API on {}", config_.settings.name, POMONA_VERSION,
@@ -83,12 +94,19 @@ void Daemon::serve_until_stopped() {
   request_precise_timeouts();
   while (!is_stopping_) {
     host_.run_ready_work();
+    if (prepare_handover()) {
+      ProcessHandover handover = export_handover();
+      handover.link_socket = FileDescriptor(dup(transport_.get_listener()));
+      handover.api_socket = FileDescriptor(dup(http_->get_listener().get_socket()));
+      return handover;
+    }
     http_->set_load_shedding(host_.is_shedding_load());
     loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline(), host_.get_batching_end());
   }
   log_.write_entry(LogLevel::kInfo, "stopped", "by a signal");
   limit_exit_time(EXIT_SUCCESS);
   notify_stopping();
+  return std::nullopt;
 }
 
 void Daemon::handle_signal(ReceivedSignal signal) {

@@ -6,16 +6,23 @@
 #include "daemon/pomonad/event_loop.h"
 #include "daemon/pomonad/log.h"
 #include "daemon/pomonad/process.h"
+#include "daemon/pomonad/process_handover.h"
 #include "daemon/pomonad/reload_recorder.h"
 #include "daemon/pomonad/router_host.h"
 
 namespace pomona {
 
+// Imports `handover` into a router that has neither a disk nor connections, and runs its first slice.
+tl::expected<void, std::string> check_handover(const ProcessHandover& handover,
+                                               const Configuration& configuration);
+
 class Daemon : private ApiBackend {
  public:
-  // Opens the data directory and the listeners, and serves until SIGTERM or SIGINT.
+  // Opens the data directory and the listeners, and serves until SIGTERM, SIGINT or a restart. It takes over
+  // `handover`, if that is set, which an error leaves unchanged. Afterwards it is set only for a restart.
   static tl::expected<void, std::string> run(const std::filesystem::path& config_file,
                                              const Configuration& configuration,
+                                             std::optional<ProcessHandover>& handover,
                                              const SignalReceiver& signals, Log& log);
 
  private:
@@ -25,12 +32,14 @@ class Daemon : private ApiBackend {
     StoredState stored_state;
   };
 
-  static tl::expected<Resources, std::string> open_resources(const RouterConfig& config);
+  static tl::expected<Resources, std::string> open_resources(const RouterConfig& config,
+                                                             const std::optional<ProcessHandover>& handover);
 
   Daemon(std::filesystem::path config_file, const Configuration& configuration, Resources resources,
          const SignalReceiver& signals, Log& log);
 
-  void serve_until_stopped();
+  // Returns the handover of a restart.
+  std::optional<ProcessHandover> serve_until_stopped();
   void handle_signal(ReceivedSignal signal);
   void publish_events(const std::vector<Event>& events, UnixTime time);
   void submit_configured_loads();
@@ -45,6 +54,14 @@ class Daemon : private ApiBackend {
   void refuse_reload(const CommandError& error, const std::optional<RouterConfig>& refused = {});
   void finish_reload(const Reply& reply);
   void answer_reload(const Reply& reply);
+
+  // In daemon_restart.cc.
+  void begin_restart(ReplyHandler handle_reply);
+  // Follows each slice. Returns true once the router is ready and the API has answered its open requests.
+  bool prepare_handover();
+  // The result has no descriptors.
+  ProcessHandover export_handover();
+  tl::expected<void, std::string> import_handover(const ProcessHandover& handover);
 
   // ApiBackend.
   void submit_command(Command command, ReplyHandler handle_reply,
@@ -72,6 +89,10 @@ class Daemon : private ApiBackend {
   RouterHost host_;
   std::unique_ptr<HttpServer> http_;
   bool is_stopping_ = false;
+  std::filesystem::path program_path_ = get_program_path();
+  bool is_rehearsing_ = false;
+  TimePoint api_pause_end_ = kNever;
+  std::string restart_error_;  // Why the last restart has returned to this program.
   std::string configuration_error_;
   std::optional<FileRefusal> refusal_;  // Since the last accepted file.
   std::optional<CertificateValidity> served_certificate_;

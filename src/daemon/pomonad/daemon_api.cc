@@ -13,13 +13,15 @@ constexpr std::size_t kMaxScheduledStateCount = 65'536;
 }  // namespace
 
 void Daemon::submit_command(Command command, ReplyHandler handle_reply, std::function<bool()> is_abandoned) {
-  host_.submit_command(
-      std::move(command),
-      [this, handle_reply = std::move(handle_reply)](Reply reply) {
-        handle_reply(std::move(reply));
-        loop_.schedule_api_handlers();
-      },
-      std::move(is_abandoned));
+  ReplyHandler send_reply = [this, handle_reply = std::move(handle_reply)](Reply reply) {
+    handle_reply(std::move(reply));
+    loop_.schedule_api_handlers();
+  };
+  if (std::holds_alternative<RestartRouter>(command)) {
+    begin_restart(std::move(send_reply));
+  } else {
+    host_.submit_command(std::move(command), std::move(send_reply), std::move(is_abandoned));
+  }
 }
 
 void Daemon::log_warning(std::string_view event, std::string_view message) {
@@ -101,6 +103,8 @@ ForwardingView Daemon::get_forwarding_table() {
 StatusView Daemon::get_status() {
   StatusView status = host_.run_query(std::mem_fn(&Router::get_status));
   status.configuration_error = configuration_error_;
+  status.is_restarting |= is_rehearsing_;
+  status.restart_error += restart_error_;
   if (served_certificate_) {
     status.api_certificate_expiry = served_certificate_->end;
     status.api_certificate_digest = served_certificate_->digest;

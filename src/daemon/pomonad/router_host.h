@@ -30,6 +30,9 @@ class RouterHost {
   // Runs a slice if the router has an input or a due timer. The poller's handlers must have run just before.
   void run_ready_work();
 
+  // For the calls that Router permits between slices.
+  [[nodiscard]] Router& get_router() { return router_; }
+
   // Returns the result of `query(router)`, from a slice of its own.
   template <typename Query>
   auto run_query(const Query& query) {

@@ -78,6 +78,10 @@ class Transport : private Connection::Listener {
   void run_timers(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
+  [[nodiscard]] int get_listener() const { return listener_.get(); }
+  [[nodiscard]] EmulationState get_emulation_state(LinkId link) const {
+    return streams_.at(link).emulated_state;
+  }
   [[nodiscard]] const TransportCounters& get_counters() const { return counters_; }
 
  private:

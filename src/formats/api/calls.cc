@@ -122,6 +122,10 @@ CommandCall make_call(const Reconfigure& /*command*/) {
   return make_reload_call();
 }
 
+CommandCall make_call(const RestartRouter& /*command*/) {
+  return {{"POST", "/v1/restart"}, decode_done};
+}
+
 CommandCall make_call(const RecoverRequestLog& /*command*/) {
   return {{"POST", "/v1/recover", format_as_json(RecoverBody{.accept_data_loss = true})}, decode_done};
 }

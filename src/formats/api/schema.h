@@ -311,6 +311,8 @@ void visit_fields(auto& fields, Is<StatusView> auto& status) {
   fields.add("has_unadvertised_changes", status.has_unadvertised_changes);
   fields.add("has_pending_work", status.has_pending_work);
   fields.add_optional("has_pending_moves", status.has_pending_moves);
+  fields.add_optional("restarting", status.is_restarting);
+  fields.add_optional("restart_error", status.restart_error);
   fields.add("replicas", status.replicas);
   fields.add("drains", status.drains);
   fields.add_optional("configuration_error", status.configuration_error);

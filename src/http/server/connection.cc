@@ -231,6 +231,7 @@ HttpConnection::Task<bool> HttpConnection::serve_request() {
     co_await wait_for_wakeup(Clock::time_point::max());
   }
   if (!is_closed_) {
+    framing.keeps_alive &= !server_->is_paused;
     co_await send_response(framing);
   }
   co_return framing.keeps_alive && !is_closed_;

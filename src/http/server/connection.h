@@ -30,6 +30,7 @@ struct ServerState {
   // The first has its turn, and the others wait for theirs. See HttpConnection::wait_for_turn.
   std::deque<std::weak_ptr<HttpConnection>> read_only_queue;
   std::size_t pending_accept_count = 0;
+  bool is_paused = false;
   std::chrono::steady_clock::time_point refusal_time;  // When the limit of connections last refused an admin.
 };
 
@@ -42,6 +43,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void close();
   // Ends an endless response whose credentials the service no longer accepts.
   void recheck_credentials();
+  [[nodiscard]] bool is_busy() const { return activity_ == Activity::kBusy; }
 
   // Returns how many more connections `server` can accept without closing one that has had no response.
   static std::size_t count_free_slots(const ServerState& server);

@@ -96,6 +96,8 @@ void handle_accept(const std::shared_ptr<ServerState>& server, error_code error,
   }
   if (!error) {
     std::make_shared<HttpConnection>(std::move(socket), server)->start();
+  }
+  if (!error || error == asio::error::operation_aborted) {
     accept_connections(server);
   } else if (server->pending_accept_count == 0) {
     server->accept_retry_timer.expires_after(kAcceptRetryInterval);
@@ -109,7 +111,7 @@ void handle_accept(const std::shared_ptr<ServerState>& server, error_code error,
 void accept_connections(const std::shared_ptr<ServerState>& server) {
   const std::size_t batch_size =
       std::clamp<std::size_t>(HttpConnection::count_free_slots(*server), 1, kMaxAcceptBatchSize);
-  for (; server->pending_accept_count < batch_size; ++server->pending_accept_count) {
+  for (; !server->is_paused && server->pending_accept_count < batch_size; ++server->pending_accept_count) {
     server->acceptor.async_accept(std::bind_front(handle_accept, server));
   }
 }
@@ -144,9 +146,12 @@ tl::expected<std::unique_ptr<HttpListener>, std::string> HttpListener::listen(
                                                           asio::steady_timer(io), std::move(*tls_context)});
   const tcp::endpoint endpoint(asio::ip::make_address(settings.address), settings.port);
   auto& acceptor = server->acceptor;
-  if (error_code error; acceptor.open(endpoint.protocol(), error) ||
-                        acceptor.set_option(tcp::acceptor::reuse_address(true), error) ||
-                        acceptor.bind(endpoint, error) || acceptor.listen(SOMAXCONN, error)) {
+  if (error_code error;
+      settings.inherited_socket >= 0
+          ? acceptor.assign(endpoint.protocol(), dup(settings.inherited_socket), error).failed()
+          : acceptor.open(endpoint.protocol(), error) ||
+                acceptor.set_option(tcp::acceptor::reuse_address(true), error) ||
+                acceptor.bind(endpoint, error) || acceptor.listen(SOMAXCONN, error)) {
     return tl::unexpected(
         fmt::format("cannot listen on {} port {}: {}", settings.address, settings.port, error.message()));
   }
@@ -172,6 +177,20 @@ tl::expected<void, std::string> HttpListener::apply_settings(ListenerSettings se
 
 void HttpListener::recheck_credentials() {
   std::ranges::for_each(std::vector(server_->connections), &HttpConnection::recheck_credentials);
+}
+
+void HttpListener::set_paused(bool is_paused) {
+  server_->is_paused = is_paused;
+  is_paused ? server_->acceptor.cancel() : accept_connections(server_);
+}
+
+bool HttpListener::has_open_requests() const {
+  return server_->pending_accept_count > 0 ||
+         std::ranges::any_of(server_->connections, &HttpConnection::is_busy);
+}
+
+int HttpListener::get_socket() const {
+  return server_->acceptor.native_handle();
 }
 
 std::uint16_t HttpListener::get_port() const {

@@ -13,6 +13,7 @@ namespace pomona {
 struct ListenerSettings {
   std::string address = "127.0.0.1";  // An IP address. Any but loopback requires TLS.
   std::uint16_t port = 0;             // 0 selects a free port.
+  int inherited_socket = -1;          // Already listens on them. The listener uses a duplicate.
   // PEM files. Setting both enables TLS.
   std::string certificate_file;
   std::string private_key_file;
@@ -47,6 +48,12 @@ class HttpListener {
   // Ends the endless responses whose credentials the service no longer accepts.
   void recheck_credentials();
 
+  // While it is paused, new connections wait in the socket's backlog, and each response ends its connection.
+  void set_paused(bool is_paused);
+  // Whether a response that will end is unfinished, or a new connection has had none.
+  [[nodiscard]] bool has_open_requests() const;
+
+  [[nodiscard]] int get_socket() const;
   [[nodiscard]] std::uint16_t get_port() const;
 
  private:

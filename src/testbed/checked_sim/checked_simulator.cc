@@ -37,7 +37,8 @@ CheckedSimulator::CheckedSimulator(const Topology& topology, const std::vector<R
            [this](const std::string& router, Output& output) {
              output_hook_(router, output);
              trace_.write_frames(router, output);
-           }});
+           },
+       .on_handover = std::bind_front(&CheckedSimulator::handle_handover, this)});
   trace_.write_note(fmt::format(
       "wakeup {} us, slice {} us, sync {} us, management delay {} us, send buffer {} bytes, power loss {}",
       options.wakeup_latency.count(), options.slice_time.count(), options.sync_latency.count(),
@@ -252,6 +253,14 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
   if (event_listener_) {
     event_listener_(router, event);
   }
+}
+
+void CheckedSimulator::handle_handover(const std::string& router, Duration start_delay) {
+  trace_.write_note(
+      fmt::format("{} hands over to a process that starts in {} us", router, start_delay.count()));
+  checker_.advance_time(simulator_.get_time());
+  checker_.record_handover(graph_.find_router(router).value(), simulator_.get_time() + start_delay);
+  handover_listener_(router, start_delay);
 }
 
 ReplyHandler CheckedSimulator::record_call(const std::string& router, std::uint64_t number,

@@ -13,6 +13,7 @@ using verify::Violation;
 class CheckedSimulator {
  public:
   using EventListener = std::function<void(const std::string& router, const Event&)>;
+  using HandoverListener = std::function<void(const std::string& router, Duration start_delay)>;
   using OutputHook = std::function<void(const std::string& router, Output&)>;
 
   CheckedSimulator(const Topology& topology, const std::vector<RouterSettings>& settings,
@@ -54,6 +55,8 @@ class CheckedSimulator {
   // For queries. The checks would not know of a fault that is injected there.
   [[nodiscard]] Simulator& get_simulator() { return simulator_; }
   void set_event_listener(EventListener listener) { event_listener_ = std::move(listener); }
+  // `listener` runs inside the simulator, so it injects a fault only through Simulator::schedule_handler.
+  void set_handover_listener(HandoverListener listener) { handover_listener_ = std::move(listener); }
   // `hook` may change a router's output before its host performs it.
   void set_output_hook(OutputHook hook) { output_hook_ = std::move(hook); }
 
@@ -61,6 +64,7 @@ class CheckedSimulator {
   void process_item(const verify::HistoryItem& item);
   void collect_violations();
   void handle_event(const std::string& router, const Event& event);
+  void handle_handover(const std::string& router, Duration start_delay);
   ReplyHandler record_call(const std::string& router, std::uint64_t number, const Command& command);
   ReplyHandler record_reconfiguration(const RouterSettings& settings);
   // Returns the exemptions, at the current time.
@@ -74,6 +78,7 @@ class CheckedSimulator {
   verify::HistoryChecker checker_;
   std::optional<SimulatedSwitches> switches_;
   EventListener event_listener_;
+  HandoverListener handover_listener_ = [](const std::string& /*router*/, Duration /*start_delay*/) {};
   OutputHook output_hook_ = [](const std::string& /*router*/, Output& /*output*/) {};
   std::size_t collected_count_ = 0;  // Of the violations in `log_`.
   std::vector<Violation> violations_;

@@ -9,6 +9,9 @@ namespace {
 
 // No finite job needs this many slices, so a router that exceeds it would spin in the daemon.
 constexpr std::size_t kMaxIdleSliceCount = 50'000;
+// From the end of a process to the first slice of the one that takes over.
+constexpr Duration kMinStartDelay = std::chrono::milliseconds(2);
+constexpr Duration kMaxStartDelay = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -36,8 +39,32 @@ SimulatedHost::SimulatedHost(Environment& environment, Machine* machine, RouterS
 void SimulatedHost::start_process() {
   monotonic_clock_offset_ =
       environment_.random.draw_duration(std::chrono::seconds(1), std::chrono::days(100));
+  start_router({});
+}
+
+// Like the daemon's listeners, the host takes connections and calls while the new program starts.
+void SimulatedHost::hand_over() {
+  const std::string handover = router_->export_handover();
+  while (!open_calls_.empty()) {
+    finish_call(open_calls_.begin()->first,
+                make_error(ErrorCode::kNotReady, settings_.name + " is restarting"));
+  }
+  kill_process();
+  const Duration start_delay = environment_.random.draw_log_duration(kMinStartDelay, kMaxStartDelay);
+  start_router(start_delay);
+  const auto result = router_->import_handover(handover);
+  POMONA_CHECK(result.has_value(), "router {}: {}", settings_.name, result.error());
+  callbacks_.on_handover();
+  if (environment_.observer.on_handover) {
+    environment_.observer.on_handover(settings_.name, start_delay);
+  }
+}
+
+void SimulatedHost::start_router(Duration start_delay) {
+  const Instant now = read_clocks();
   router_ = std::make_unique<Router>(settings_, disk_.get_durable_state(), environment_.random.draw_bits(),
-                                     read_clocks());
+                                     Instant{now.monotonic + start_delay, now.wall + start_delay});
+  busy_until_ = std::max(busy_until_, environment_.scheduler.get_time() + start_delay);
   boot_id_ = router_->get_boot_id();
   state_ = ProcessState::kRunning;
   counters_.clear();
@@ -153,7 +180,7 @@ void SimulatedHost::request_core() {
       const CpuModel& model = *environment_.options.cpu_model;
       slice_cost_ = model.slice_cost + (has_slept ? model.wakeup_cost : CpuModel::Cost());
       const Duration cost = run_slice();
-      busy_until_ = environment_.scheduler.get_time() + cost;
+      busy_until_ = std::max(busy_until_, environment_.scheduler.get_time() + cost);
       cpu_time_ += cost;
       counters_["cpu_time_us"] += cost.count();
       counters_["wakeups"] += has_slept ? 1 : 0;
@@ -211,6 +238,9 @@ Duration SimulatedHost::run_slice() {
     counters_["work_units"] += output.work_units;
   }
   perform_output(output);
+  if (router_->is_ready_for_handover()) {
+    hand_over();
+  }
   return std::chrono::round<Duration>(slice_cost_);
 }
 

@@ -25,6 +25,7 @@ class SimulatedHost {
   struct Callbacks {
     std::function<void(Output&)> send_frames;  // Also performs the closes.
     std::function<void()> on_reconfigured;     // The router's links or replicas may have changed.
+    std::function<void()> on_handover;         // Another process has taken over, without the connections.
   };
 
   // `machine` is nullptr without a CPU model. Otherwise it must outlive the host.
@@ -82,6 +83,8 @@ class SimulatedHost {
 
   [[nodiscard]] Instant read_clocks() const;
   void schedule_slice(TimePoint time);
+  void start_router(Duration start_delay);
+  void hand_over();
   void request_core();
   // Leaves the calls beyond kMaxCommandsPerSlice for the next slice.
   std::vector<PostedInput> take_inputs();

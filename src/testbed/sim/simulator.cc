@@ -20,7 +20,12 @@ Simulator::Simulator(Topology topology, std::vector<RouterSettings> settings, co
         std::move(settings[index]),
         SimulatedHost::Callbacks{
             .send_frames = [this, index](Output& output) { send_frames(*nodes_[index].host, output); },
-            .on_reconfigured = [this, index] { configure_channels(index); }});
+            .on_reconfigured = [this, index] { configure_channels(index); },
+            .on_handover =
+                [this, index] {
+                  close_channels(nodes_[index], /*is_power_loss=*/false);
+                  configure_channels(index);
+                }});
   }
   for (const TopologyLink& link : topology_.links) {
     const LinkId id = make_link_id(link.name);
@@ -285,7 +290,10 @@ void Simulator::kill_router(const std::string& router) {
     return;
   }
   node.host->kill_process();
-  const bool is_power_loss = environment_.random.draw_chance(environment_.options.power_loss_probability);
+  close_channels(node, environment_.random.draw_chance(environment_.options.power_loss_probability));
+}
+
+void Simulator::close_channels(const Node& node, bool is_power_loss) {
   for (Channel* channel : node.channels) {
     channel->handle_host_killed(*node.host, is_power_loss);
     channel->resume_traffic();

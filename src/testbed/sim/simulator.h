@@ -81,6 +81,7 @@ class Simulator final : public Testbed {
   tl::expected<void, std::string> apply_process_action(const WorkloadAction& action);
   tl::expected<void, std::string> start_router(const std::string& router, DiskChoice disk);
   void kill_router(const std::string& router);
+  static void close_channels(const Node& node, bool is_power_loss);
   void resume_router(const std::string& router);
 
   Environment environment_;

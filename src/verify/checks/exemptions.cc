@@ -44,17 +44,24 @@ Exemptions::Exemptions(const NetworkMirror& mirror, const CheckerOptions& option
 
 void Exemptions::record_action(const WorkloadAction& action) {
   std::visit(Overloaded{
-                 [&](const KillRouterAction& kill) {
-                   replication_[kill.router].is_ready = false;
-                   for (auto& [owner, replication] : replication_) {
-                     replication.caught_up_replicas.erase(kill.router);
-                   }
-                 },
+                 [&](const KillRouterAction& kill) { record_process_end(kill.router); },
                  [&](const ResumeRouterAction& resume) { record_resumption(resume.router); },
                  [&](const StartRouterAction& start) { record_start(start); },
                  [](const auto& /*other*/) {},
              },
              action);
+}
+
+void Exemptions::record_process_end(const std::string& router) {
+  replication_[router].is_ready = false;
+  for (auto& [owner, replication] : replication_) {
+    replication.caught_up_replicas.erase(router);
+  }
+}
+
+void Exemptions::record_handover(const std::string& router) {
+  record_process_end(router);
+  process_start_times_[router] = now_;
 }
 
 void Exemptions::record_start(const StartRouterAction& start) {

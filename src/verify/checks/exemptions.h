@@ -23,6 +23,8 @@ class Exemptions {
   void set_time(UnixTime time) { now_ = time; }
 
   void record_action(const WorkloadAction& action);
+  // The request log of `router` catches up again, and so do the copies that it holds.
+  void record_handover(const std::string& router);
   // Call it after may_raise_alarm.
   void record_alarm(const std::string& router, const AlarmEvent& alarm);
   // `router` has committed the entry `index` of its request log, so that entry is on its own disk.
@@ -119,6 +121,7 @@ class Exemptions {
   [[nodiscard]] bool may_raise_disk_alarm(const std::string& router, const std::string& code) const;
   [[nodiscard]] bool may_raise_session_alarm(const SessionId& session, const std::string& code) const;
   [[nodiscard]] bool has_had_outage(const std::string& router, UnixTime since) const;
+  void record_process_end(const std::string& router);
   void record_start(const StartRouterAction& start);
   void record_disk_loss(const std::string& router);
   void record_resumption(const std::string& router);

@@ -58,6 +58,11 @@ void HistoryChecker::advance_time(UnixTime time) {
   exemptions_.set_time(time);
 }
 
+void HistoryChecker::record_handover(RouterIndex router, UnixTime start_time) {
+  mirror_.suspend_tunnel_reports(router, start_time);
+  exemptions_.record_handover(graph_.get_router_name(router));
+}
+
 void HistoryChecker::record_quiet_status(RouterIndex router, const StatusView& status) {
   exemptions_.record_replicas(status);
   if (status.is_ready) {

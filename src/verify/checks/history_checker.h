@@ -32,6 +32,9 @@ class HistoryChecker {
   // Also reports the calls that are still unanswered.
   void finish_history(UnixTime time);
 
+  // A restart has passed the router's state to a process that reports nothing before `start_time`. It excuses
+  // no lost adjacency, reservation or path.
+  void record_handover(RouterIndex router, UnixTime start_time);
   // `status` is from a quiet network.
   void record_quiet_status(RouterIndex router, const StatusView& status);
 

@@ -57,6 +57,9 @@ class NetworkMirror {
     routers_[router].may_be_alive = may_be_alive;
   }
   void apply_gap(RouterIndex router);
+  void suspend_tunnel_reports(RouterIndex router, UnixTime end) {
+    routers_[router].tunnels_exact_after = end;
+  }
   void apply_snapshot(UnixTime time, const LinksSnapshot& snapshot);
   void apply_snapshot(const TunnelsSnapshot& snapshot);
   void apply_ledger_event(UnixTime time, DirectionIndex direction, const LedgerEvent& event);

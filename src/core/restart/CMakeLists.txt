@@ -1,0 +1,1 @@
+pomona_add_module(restart DEPENDS link_state ledger signaling request_log tunnels congestion forwarding)

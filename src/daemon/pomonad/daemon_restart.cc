@@ -1,0 +1,85 @@
+// The part of Daemon that restarts it without an outage. See docs/protocol/restart.md.
+#include <fmt/core.h>
+
+#include "daemon/pomonad/daemon.h"
+#include "daemon/transport/clock.h"
+
+namespace pomona {
+namespace {
+
+// For the API's open requests, while the neighbors hold their signaling.
+constexpr Duration kMaxApiPause = std::chrono::milliseconds(100);
+
+}  // namespace
+
+void Daemon::begin_restart(ReplyHandler handle_reply) {
+  if (is_rehearsing_ || !running_reload_handlers_.empty()) {
+    handle_reply(make_error(ErrorCode::kNotReady,
+                            is_rehearsing_ ? "another restart is being checked" : "a reload is unfinished"));
+    return;
+  }
+  is_rehearsing_ = true;
+  const auto handover = std::make_shared<const ProcessHandover>(export_handover());
+  file_reader_.submit_job([this, handover, file = config_file_, handle_reply = std::move(handle_reply)] {
+    return [this, result = rehearse_handover(*handover, file), handle_reply] {
+      is_rehearsing_ = false;
+      if (result) {
+        restart_error_.clear();
+        log_.write_entry(LogLevel::kInfo, "restarting", program_path_.string());
+        host_.submit_command(RestartRouter{}, handle_reply);
+      } else {
+        log_.write_entry(LogLevel::kError, "restart_refused", result.error());
+        handle_reply(make_error(ErrorCode::kRefused, result.error()));
+      }
+    };
+  });
+}
+
+bool Daemon::prepare_handover() {
+  const bool is_ready = host_.get_router().is_ready_for_handover() && running_reload_handlers_.empty();
+  if (!is_ready && api_pause_end_ == kNever) {
+    return false;
+  }
+  HttpListener& listener = http_->get_listener();
+  const bool has_pause_ended = api_pause_end_ <= read_monotonic_clock();
+  if (is_ready && api_pause_end_ != kNever) {
+    return has_pause_ended || !listener.has_open_requests();
+  }
+  if (is_ready || has_pause_ended) {
+    api_pause_end_ = is_ready ? read_monotonic_clock() + kMaxApiPause : kNever;
+    listener.set_paused(is_ready);
+    loop_.schedule_api_handlers();
+  }
+  return false;
+}
+
+ProcessHandover Daemon::export_handover() {
+  ProcessHandover handover{host_.get_router().export_handover(), format_router_config(config_),
+                           program_path_};
+  for (const LinkSettings& link : config_.settings.links) {
+    handover.emulation_states[link.name] = transport_.get_emulation_state(make_link_id(link.name));
+  }
+  return handover;
+}
+
+tl::expected<void, std::string> Daemon::import_handover(const ProcessHandover& handover) {
+  program_path_ = handover.program_path;
+  restart_error_ = handover.start_error;
+  for (const auto& [link, state] : handover.emulation_states) {
+    if (config_.is_emulation_enabled && config_.links.contains(link)) {
+      transport_.set_emulation_state(make_link_id(link), state);
+    }
+  }
+  return host_.get_router().import_handover(handover.router);
+}
+
+tl::expected<void, std::string> check_handover(const ProcessHandover& handover,
+                                               const Configuration& configuration) {
+  Router router(configuration.router.settings, {}, /*seed=*/0, read_clocks());
+  return router.import_handover(handover.router).map([&] {
+    router.begin_slice(read_clocks());
+    std::ignore = router.finish_slice();
+  });
+}
+
+}  // namespace pomona

@@ -1,0 +1,187 @@
+"""`pomona router restart` on real processes."""
+import contextlib
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+
+import pytest
+
+from lab_harness import POMONA, POMONAD, make_ring, run_pomona, wait_until
+from standalone_router import ADMIN_TOKEN, StandaloneRouter
+
+
+def list_paths(lab):
+    return {(tunnel["head_end"], tunnel["name"]): (tunnel["path"], tunnel["path_changed_unix_us"])
+            for tunnel in lab.run_json("tunnel", "list")["tunnels"] if not tunnel["name"].startswith("churn")}
+
+
+def list_boot_ids(lab):
+    return {router["name"]: router["boot_id"] for router in lab.run_json("status")["routers"]}
+
+
+@contextlib.contextmanager
+def write_continuously(lab, head_end, tail_end):
+    """Yields the list of the statuses that new tunnels get meanwhile. Each is repeated after a 503."""
+    statuses = []
+    is_done = threading.Event()
+
+    def write_tunnels():
+        while not is_done.wait(0.005):
+            path = f"/v1/tunnels/churn{statuses.count(201)}"
+            try:
+                status, _ = lab.call_api(head_end, "PUT", path, {"tail_end": tail_end, "bandwidth_mbps": 1})
+                statuses.append(status)
+            except OSError as error:
+                statuses.append(repr(error))
+    writer = threading.Thread(target=write_tunnels)
+    writer.start()
+    try:
+        yield statuses
+    finally:
+        is_done.set()
+        writer.join()
+
+
+@pytest.mark.sanitized
+def test_every_router_restarts_under_writes_and_no_path_changes(create_lab):
+    lab = create_lab(make_ring(8, delay_us=2000))
+    for index in range(8):
+        lab.add_tunnel(f"r{index}", "video", f"r{(index + 3) % 8}", 1000)
+    paths, boot_ids, process_ids = list_paths(lab), list_boot_ids(lab), lab.list_process_ids()
+    with write_continuously(lab, "r0", "r3") as statuses:
+        result = lab.run("router", "restart", "--all")
+    assert "[8/8] Restarted" in result.stdout
+    assert set(statuses) <= {201, 503}
+    assert lab.fetch("r0", "status")["up_tunnel_count"] == 1 + statuses.count(201) > 1
+    assert list_paths(lab) == paths
+    assert not set(list_boot_ids(lab).values()) & set(boot_ids.values())
+    assert lab.list_process_ids() == process_ids
+    lab.run("check", "--wait", "--all-up", "--redundant")
+
+
+def test_an_interrupted_run_can_be_repeated(ring):
+    ring.add_tunnel("r0", "video", "r2", 1000)
+    paths = list_paths(ring)
+    with subprocess.Popen([POMONA, "--lab", ring.directory, "router", "restart", "--all"],
+                          stdout=subprocess.PIPE) as run:
+        run.stdout.readline()
+        run.kill()
+    assert len(ring.run_json("router", "restart", "--all")["restarted"]) == 4
+    assert list_paths(ring) == paths
+
+
+def test_a_run_stops_at_the_first_harm(create_lab):
+    lab = create_lab(make_ring(12, delay_us=10_000))
+    with subprocess.Popen([POMONA, "--lab", lab.directory, "router", "restart", "--all", "--parallel", "1"],
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as run:
+        run.stdout.readline()
+        lab.run("lab", "cut", "r5_r6")
+        error = run.communicate()[1]
+    assert run.returncode == 1 and "stopped after" in error and "lost the link r5_r6" in error
+
+
+def test_a_cut_stays_in_force_and_a_changed_metric_applies(ring):
+    assert ring.call_api("r0", "PUT", "/v1/links/r0_r1/emulation", {"state": "signal"})[0] == 204
+    wait_until(lambda: ring.fetch_link("r1", "r0_r1")["state"] == "down")
+    path = ring.get_config_path("r0")
+    path.write_text(path.read_text().replace("metric = 10\n", "metric = 17\n"))
+    ring.run("router", "restart", "r0")
+    assert ring.fetch_link("r0", "r3_r0")["metric"] == 17
+    assert ring.fetch_link("r0", "r0_r1")["state"] == "down"
+
+
+@pytest.mark.parametrize("old_text, new_text, message", [
+    ("name =", "name ==", "pomonad.toml"),
+    ("reservable_mbps = 10000", "reservable_mbps = 10", "exceed its reservable_mbps"),
+    ('name = "r0_r1"', 'name = "other"', "uses a link that the configuration lacks"),
+    ('data_directory = "', 'data_directory = "other', "data_directory changed")])
+def test_a_configuration_that_cannot_take_over_is_refused(ring, old_text, new_text, message):
+    ring.add_tunnel("r0", "video", "r1", 1000)
+    boot_ids = list_boot_ids(ring)
+    path = ring.get_config_path("r0")
+    assert old_text in path.read_text()
+    path.write_text(path.read_text().replace(old_text, new_text))
+    assert message in ring.run("router", "restart", "r0", expected_status=1).stderr
+    assert list_boot_ids(ring) == boot_ids
+    ring.add_tunnel("r0", "video", "r1", 2000)
+
+
+class InstalledRouter(StandaloneRouter):
+    """The router a, whose program a test can replace, with the tunnel `video` to its neighbor b."""
+
+    def __init__(self, directory, base_port):
+        super().__init__(directory, base_port, "a", {"ab": "b"})
+        self.program = directory / "pomonad"
+        self.program.symlink_to(POMONAD)
+
+    def install_script(self, text):
+        self.program.unlink()
+        self.program.write_text(f"#!/bin/sh\n{text}\n")
+        self.program.chmod(0o755)
+
+    def restart(self, expected_status):
+        return run_pomona("--api", "http://{}:{}".format(*self.api_address), "router", "restart", "a",
+                          expected_status=expected_status, env={**os.environ, "POMONA_TOKEN": ADMIN_TOKEN})
+
+    def get_path_change_time(self):
+        tunnel = self.call("GET", "/v1/tunnels/video")[1]
+        assert tunnel["state"] == "up"
+        return tunnel["path_changed_unix_us"]
+
+
+@pytest.fixture
+def installed(tmp_path, reserve_ports):
+    base_port = reserve_ports()
+    router = InstalledRouter(tmp_path, base_port)
+    neighbor = StandaloneRouter(tmp_path, base_port, "b", {"ab": "a"})
+    with socket.socket(type=socket.SOCK_DGRAM, family=socket.AF_UNIX) as router.manager, \
+            contextlib.ExitStack() as cleanup:
+        router.manager.bind(f"\0pomona-restart-{os.getpid()}")
+        router.manager.settimeout(10)
+        cleanup.callback(neighbor.stop)
+        cleanup.callback(router.stop)
+        neighbor.start()
+        router.start(os.environ | {"NOTIFY_SOCKET": f"@pomona-restart-{os.getpid()}"}, router.program)
+        request = {"tail_end": "b", "bandwidth_mbps": 1}
+        wait_until(lambda: router.call("PUT", "/v1/tunnels/video", request)[0] < 300)
+        yield router
+
+
+def test_the_service_manager_sees_one_process_that_runs_the_new_program(installed):
+    changed = installed.get_path_change_time()
+    new_program = shutil.copy(POMONAD, installed.program.with_name("new-pomonad"))
+    installed.program.unlink()
+    installed.program.symlink_to(new_program)
+    descriptor_count = len(os.listdir(f"/proc/{installed.process.pid}/fd"))
+    for _ in range(3):
+        installed.restart(expected_status=0)
+    assert os.readlink(f"/proc/{installed.process.pid}/exe") == str(new_program)
+    wait_until(lambda: len(os.listdir(f"/proc/{installed.process.pid}/fd")) <= descriptor_count)
+    assert installed.get_path_change_time() == changed
+    installed.process.send_signal(signal.SIGTERM)
+    assert [installed.manager.recv(100) for _ in range(5)] == [b"READY=1"] * 4 + [b"STOPPING=1"]
+
+
+@pytest.mark.parametrize("script, message", [
+    ("echo a library is missing >&2; exit 127", "a library is missing"), ("kill -SEGV $$", "SIGSEGV"),
+    ("exit 0", "gave no verdict")])
+def test_a_program_that_cannot_start_is_refused(installed, script, message):
+    boot_id = installed.call("GET", "/v1/status")[1]["boot_id"]
+    installed.install_script(script)
+    assert message in installed.restart(expected_status=1).stderr
+    assert installed.call("GET", "/v1/status")[1]["boot_id"] == boot_id
+
+
+# Each script passes its rehearsal, and then breaks what the start needs.
+@pytest.mark.parametrize("script, message", [
+    ('rm "$0"', "cannot execute"), ('[ -z "$3" ] && echo broken >> "$2"', "could not start")])
+def test_a_start_that_fails_returns_to_the_previous_program(installed, script, message):
+    changed = installed.get_path_change_time()
+    installed.install_script(f'{script}\nexec {POMONAD} "$@"')
+    assert message in installed.restart(expected_status=1).stderr
+    wait_until(lambda: installed.call("GET", "/v1/status")[1]["ready"])
+    assert installed.get_path_change_time() == changed
+    assert "event=restart_failed" in installed.read_log()

@@ -1,0 +1,189 @@
+// Restarts without an outage: docs/protocol/restart.md.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Restart : public Scenario {
+ protected:
+  // Returns when the old process has ended. `on_handover` runs at that time.
+  void hand_over(const std::string& router, const std::function<void()>& on_handover = [] {}) {
+    const std::uint64_t boot_id = get_simulator().get_boot_id(router);
+    ASSERT_EQ(get_outcome(run_command(router, RestartRouter{})), "ok");
+    ASSERT_TRUE(get_simulator().run_until(get_simulator().get_time() + 9s, [&] {
+      return get_simulator().get_boot_id(router) != boot_id;
+    })) << get_status(router).restart_error;
+    on_handover();
+  }
+
+  void restart_without_outage(const std::string& router) {
+    hand_over(router);
+    run_for(1s);
+    EXPECT_TRUE(get_status(router).is_ready && !get_status(router).is_restarting);
+  }
+
+  std::uint64_t sum_counter(const std::string& name) {
+    std::uint64_t sum = 0;
+    for (const TopologyRouter& router : get_simulator().get_topology().routers) {
+      sum += get_status(router.name).counters.at(name);
+    }
+    return sum;
+  }
+
+  static std::vector<ScenarioLink> make_line(char last_router, Duration delay) {
+    std::vector<ScenarioLink> links;
+    for (char router = 'a'; router < last_router; ++router) {
+      links.push_back({.name = {router, static_cast<char>(router + 1)}, .delay = delay});
+    }
+    return links;
+  }
+};
+
+TEST_F(Restart, OfEachRoleChangesNoTunnelLabelOrLink) {
+  start_network(make_diamond());
+  get_network().attach_forwarders(std::vector<Duration>(4, 2ms));
+  run_for(1s);
+  add_tunnel("a/t", {"d", 600});
+  const TunnelView before = get_tunnel("a/t");
+  const auto trace_labels = [this] {
+    std::vector<std::uint32_t> labels;
+    const Reply reply = run_command("a", TraceTunnel{"t"});
+    for (const TraceHop& hop : std::get<TraceResult>(reply.value()).hops) {
+      labels.push_back(hop.out_label);
+    }
+    return labels;
+  };
+  const std::vector<std::uint32_t> labels = trace_labels();
+  for (const char* router : {"b", "a", "d"}) {
+    restart_without_outage(router);
+    const TunnelView after = get_tunnel("a/t");
+    EXPECT_EQ(after.path_changed, before.path_changed);
+    EXPECT_EQ(after.history.size(), before.history.size());
+    EXPECT_EQ(trace_labels(), labels);
+    EXPECT_EQ(sum_counter("adjacency_losses"), 0);
+  }
+  EXPECT_EQ(get_down_count("a/t"), 0);
+  EXPECT_EQ(get_outcome(resize_tunnel("a/t", 700)), "ok");
+  EXPECT_EQ(sum_counter("forwarder_timeouts"), 0);
+}
+
+// On such a path, the head-end's evidence is usually within a restart's duration of its limit.
+TEST_F(Restart, RefreshesTheEvidenceOfALongPathFirst) {
+  start_network(make_line('t', 10ms));
+  add_tunnel("a/t", {"t", 100});
+  for (const char* router : {"b", "a", "c", "j", "s", "t", "b", "a"}) {
+    run_for(3s);
+    hand_over(router);
+  }
+  run_for(3s);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
+TEST_F(Restart, RestoresTheAgeLimits) {
+  start_network(make_line('j', 2ms));
+  add_tunnel("a/t", {"j", 100});
+  const auto count_keepalives = [this] {
+    run_for(3s);
+    const std::uint64_t first_count = sum_counter("keepalives_sent");
+    run_for(10s);
+    return sum_counter("keepalives_sent") - first_count;
+  };
+  const std::uint64_t usual_count = count_keepalives();
+  restart_without_outage("b");
+  EXPECT_LT(count_keepalives(), usual_count * 11 / 10);
+}
+
+TEST_F(Restart, SetupsThatCrossItAreNeitherLostNorRepeated) {
+  start_network(make_line('d', 20ms));
+  std::vector<PendingReply> replies;
+  submit_command("b", RestartRouter{});
+  for (int index = 0; index < 100; ++index) {
+    replies.push_back(submit_put("a/t" + std::to_string(index), {"d", 10}));
+    run_for(8ms);
+  }
+  for (const PendingReply& reply : replies) {
+    EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  }
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 100);
+  EXPECT_LT(get_status("b").counters.at("signaling_messages_sent"), 200);  // It has restarted meanwhile.
+  EXPECT_EQ(get_link("bc").reserved_mbps, 1000);
+}
+
+TEST_F(Restart, AdmitsNothingIntoTheBandwidthOfAnImportedTunnel) {
+  start_network({{.name = "ab", .capacity_mbps = 2000}, {.name = "bc"}});
+  add_tunnel("a/first", {"c", 700});
+  PendingReply reply;
+  hand_over("b", [&] { reply = submit_put("a/second", {"c", 700}); });
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: insufficient_bandwidth");
+  EXPECT_EQ(get_link("bc").reserved_mbps, 700);
+}
+
+TEST_F(Restart, KeepsLoadsDrainsAndDownTunnels) {
+  start_network(make_line('d', 1ms));
+  add_tunnel("a/t", {"d", 100});
+  cut_link("cd");
+  set_drain({DrainKind::kLink, "ab"}, true);
+  set_load("ab", 300);
+  run_for(3s);
+  const TunnelView before = get_tunnel("a/t");
+  restart_without_outage("a");
+  EXPECT_EQ(get_tunnel("a/t").path_changed, before.path_changed);
+  EXPECT_EQ(get_link("ab").load_mbps, 300);
+  EXPECT_TRUE(get_link("ab").is_drained);
+  repair_link("cd");
+  wait_for_convergence();
+  EXPECT_TRUE(get_tunnel("a/t").is_up);
+}
+
+TEST_F(Restart, TwoNeighborsTakeTurns) {
+  start_network(make_line('d', 5ms));
+  add_tunnel("a/t", {"d", 100});
+  const std::uint64_t boot_id = get_simulator().get_boot_id("c");
+  submit_command("c", RestartRouter{});
+  hand_over("b");
+  run_for(4s);
+  EXPECT_NE(get_simulator().get_boot_id("c"), boot_id);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+  EXPECT_EQ(sum_counter("adjacency_losses"), 0);
+}
+
+TEST_F(Restart, ThatNeverFinishesBecomesAFailure) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {"d", 100});
+  hand_over("b", [this] { apply_action(KillRouterAction{"b"}); });
+  run_for(2500ms);
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cd"));
+  EXPECT_EQ(get_link("ab").reserved_mbps, 0);
+  apply_action(StartRouterAction{"b"});
+}
+
+TEST_F(Restart, ACutMeanwhileIsRepaired) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {"d", 100});
+  hand_over("b", [this] { cut_link("bd"); });
+  run_for(2500ms);
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cd"));
+}
+
+TEST_F(Restart, IsGivenUpWhileTheDiskStallsAndWritesResume) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {"d", 100});
+  const std::uint64_t boot_id = get_simulator().get_boot_id("a");
+  get_network().set_disk_health("a", DiskHealth::kStalled);
+  submit_put("a/u", {"d", 100});
+  EXPECT_EQ(get_outcome(run_command("a", RestartRouter{})), "ok");
+  run_for(1s);
+  EXPECT_EQ(get_outcome(resize_tunnel("a/t", 200)), "not_ready");
+  run_for(8s);
+  EXPECT_THAT(get_status("a").restart_error, HasSubstr("after 8 s"));
+  get_network().set_disk_health("a", DiskHealth::kHealthy);
+  run_for(2s);
+  EXPECT_EQ(get_outcome(resize_tunnel("a/t", 200)), "ok");
+  EXPECT_EQ(get_simulator().get_boot_id("a"), boot_id);
+}
+
+}  // namespace
+}  // namespace pomona
