@@ -60,10 +60,10 @@ class CutPredictor {
                          .constraints = tunnel.constraints,
                          .current_edges = {tunnel.edges.begin(), tunnel.edges.end()}});
     }
-    Placement placement(model_.get_graph(), head_ends_.get_finder(), failure_, std::move(tunnels));
+    Placement placement(model_.get_graph(), head_ends_.get_finder(), failure_, list_addresses(tunnels));
     for (WorkBudget budget; !placement.run_step(budget); budget.begin_slice()) {
     }
-    return placement.get_tunnels();
+    return tunnels;
   }
 
   // The repairs come before any release. Each other tunnel then tries its planned route without preemption.
@@ -74,12 +74,12 @@ class CutPredictor {
     }
     for (const PlannedTunnel& entry : compute_plan()) {
       const TunnelIndex index = indexes.at(entry.id);
-      if (entry.bypass) {
-        head_ends_.signal_path({index}, entry.planned_edges);
-      } else if (entry.is_unplaced()) {
+      if (entry.choice.outcome == PlanOutcome::kBypass) {
+        head_ends_.signal_path({index}, entry.make_planned_path());
+      } else if (entry.choice.outcome == PlanOutcome::kNoCapacity) {
         postponed_.insert(index);
-      } else if (!entry.is_head_end_routed) {
-        planned_routes_[index] = entry.planned_edges;
+      } else if (entry.choice.outcome == PlanOutcome::kNewPath) {
+        planned_routes_[index] = entry.make_planned_path();
       }
     }
     for (const TunnelIndex index : affected_) {

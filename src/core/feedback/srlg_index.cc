@@ -11,10 +11,19 @@ constexpr std::uint32_t kMaxSiteDelayUs = 25;
 
 }  // namespace
 
-std::span<const EdgeIndex> SrlgIndex::find_edges(GroupId srlg) {
+const SrlgIndex::Site* SrlgIndex::find_site_of_srlg(GroupId srlg) {
   const NodeIndex first_member = graph_.find_node(RouterId{~to_integer(srlg)});
-  return first_member != kNoNode && encloses(srlg, first_member) ? site_edges_.at(srlg)
-                                                                 : graph_.find_srlg_edges(srlg);
+  return first_member != kNoNode && encloses(srlg, first_member) ? &sites_by_srlg_.at(srlg) : nullptr;
+}
+
+std::span<const EdgeIndex> SrlgIndex::find_edges(GroupId srlg) {
+  const Site* site = find_site_of_srlg(srlg);
+  return site != nullptr ? site->edges : graph_.find_srlg_edges(srlg);
+}
+
+std::vector<NodeIndex> SrlgIndex::list_site_members(GroupId srlg) {
+  const Site* site = find_site_of_srlg(srlg);
+  return site != nullptr ? site->members : std::vector<NodeIndex>();
 }
 
 SrlgList SrlgIndex::list_site_srlgs(EdgeIndex edge) {
@@ -37,7 +46,7 @@ GroupId SrlgIndex::find_site(NodeIndex node) {
   if (std::exchange(structure_version_, graph_.get_structure_version()) != graph_.get_structure_version()) {
     is_visited_.assign(graph_.get_nodes().size(), false);
     sites_.resize(is_visited_.size());
-    site_edges_.clear();
+    sites_by_srlg_.clear();
   }
   if (!is_visited_[node]) {
     add_site(node);
@@ -76,7 +85,7 @@ void SrlgIndex::add_site(NodeIndex start) {
   if (site == kNoSite) {
     return;
   }
-  std::vector<EdgeIndex>& edges = site_edges_[site];
+  std::vector<EdgeIndex>& edges = (sites_by_srlg_[site] = {std::move(members)}).edges;
   for (const EdgeIndex index : long_edges) {
     const Edge& edge = graph_.get_edge(index);
     if (edge.reverse != kNoEdge && (!is_visited_[edge.to] || sites_[edge.to] != site)) {

@@ -28,6 +28,8 @@ class SrlgIndex {
   [[nodiscard]] SrlgList list_site_srlgs(EdgeIndex edge);
   // The same, and the configured SRLGs of `edge`.
   [[nodiscard]] SrlgList list_srlgs(EdgeIndex edge);
+  // Empty unless `srlg` is that of a site.
+  [[nodiscard]] std::vector<NodeIndex> list_site_members(GroupId srlg);
   // Whether `srlg` is that of the site of `node`.
   [[nodiscard]] bool encloses(GroupId srlg, NodeIndex node) { return find_site(node) == srlg; }
   // A router without a site shares it only with itself.
@@ -38,6 +40,13 @@ class SrlgIndex {
  private:
   static constexpr GroupId kNoSite{};
 
+  struct Site {
+    std::vector<NodeIndex> members;
+    std::vector<EdgeIndex> edges;
+  };
+
+  // Returns nullptr unless `srlg` is that of a site.
+  [[nodiscard]] const Site* find_site_of_srlg(GroupId srlg);
   [[nodiscard]] GroupId find_site(NodeIndex node);
   void add_site(NodeIndex start);
 
@@ -45,7 +54,7 @@ class SrlgIndex {
   std::optional<std::uint64_t> structure_version_;  // Of the graph that the sites describe.
   std::vector<bool> is_visited_;                    // By node: whether its entry of `sites_` is valid.
   std::vector<GroupId> sites_;                      // By node.
-  absl::flat_hash_map<GroupId, std::vector<EdgeIndex>> site_edges_;
+  absl::flat_hash_map<GroupId, Site> sites_by_srlg_;
 };
 
 }  // namespace pomona

@@ -231,6 +231,9 @@ void TeDatabase::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.lost_edges.empty() || !changes.gained_edges.empty()) {
     last_link_change_time_ = context_.now.monotonic;
   }
+  if (!changes.gained_edges.empty()) {
+    last_link_gain_time_ = context_.now.monotonic;
+  }
   for (const EdgeIndex edge : changes.lost_edges) {
     // A record withdraws a link by clearing its own end's adjacency ID.
     const EdgeIndex reverse = graph_.get_edge(edge).reverse;

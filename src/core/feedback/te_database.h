@@ -87,6 +87,8 @@ class TeDatabase {
   [[nodiscard]] TimePoint get_last_failure_time() const { return last_failure_time_; }
   // When an edge last became or stopped being usable, or else when the router started.
   [[nodiscard]] TimePoint get_last_link_change_time() const { return last_link_change_time_; }
+  // When an edge last became usable.
+  [[nodiscard]] TimePoint get_last_link_gain_time() const { return last_link_gain_time_; }
 
   // Call at the start of each slice. Expiry needs no wake-up of its own unless a setup waits for it.
   void expire_feedback();
@@ -134,6 +136,7 @@ class TeDatabase {
   std::uint64_t failure_count_ = 0;
   TimePoint last_failure_time_ = TimePoint::min();
   TimePoint last_link_change_time_ = context_.now.monotonic;
+  TimePoint last_link_gain_time_;
   TimePoint next_expiry_ = kNever;
   bool has_feedback_expired_ = false;
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/paths/edge_filter.h"
+#include "core/paths/path_check.h"
 
 namespace pomona {
 namespace {
@@ -22,6 +23,16 @@ constexpr std::uint32_t kHopCostPercent = 25;
 constexpr double kFreeStretch = 0.04;
 constexpr double kStretchBudget = 0.02;
 constexpr std::array kNarrowWindows{BypassWindow{3, 3}, BypassWindow{kMaxHopCount, 1}};
+
+// A tunnel shares a bypass if that costs little: the added cost is at most its own metric and, weighted by
+// its bandwidth, at most this share of the mean weighted metric of all paths. So the largest tunnels search.
+constexpr double kMaxSharedStretch = 0.5;
+// A smaller plan costs little, and so has the best bypasses.
+constexpr std::size_t kMinSharingTunnelCount = 32;
+// The mean metrics, the target time and the pool's first bypasses come from about this many tunnels.
+constexpr std::size_t kSampleCount = 256;
+constexpr WorkUnits kKeptTunnelUnits = 1;
+constexpr WorkUnits kSharedBypassUnits = 12;
 
 template <typename Field>
 std::uint64_t sum_edges(const Graph& graph, std::span<const EdgeIndex> edges, Field field) {
@@ -44,30 +55,29 @@ Duration predict_repair_time(const Graph& graph, std::span<const EdgeIndex> path
                   sum_edges(graph, path.first(bypass.branch_index), &Edge::delay_us));
 }
 
-// No repair is faster than the delay from the failure to its head-end, so the 99th percentile of that.
-Duration compute_target_time(const BandwidthView& view, std::span<const PlannedTunnel> tunnels) {
-  std::vector<std::uint64_t> delays_us{0};
-  for (const PlannedTunnel& tunnel : tunnels) {
-    const auto prefix =
-        std::span(tunnel.current_edges).first(find_lost_range(view, {}, tunnel.current_edges).end);
-    delays_us.push_back(sum_edges(view.get_graph(), prefix, &Edge::delay_us));
-  }
-  const auto percentile = delays_us.begin() + std::ssize(delays_us) * 99 / 100;
-  std::ranges::nth_element(delays_us, percentile);
-  return Duration(*percentile);
+void set_choice(PlannedTunnel& tunnel, PlanChoice choice) {
+  const auto tie_fields = [](const PlanChoice& fields) {
+    return std::tie(fields.outcome, fields.penalties.is_drained, fields.penalties.is_congested,
+                    fields.route.branch_index, fields.route.merge_index, fields.route.edges);
+  };
+  tunnel.is_choice_new |= tie_fields(tunnel.choice) != tie_fields(choice);
+  tunnel.choice = std::move(choice);
 }
 
-std::uint32_t compute_hop_cost(const Graph& graph, std::span<const PlannedTunnel> tunnels) {
-  std::uint64_t metric = 0;
-  std::uint64_t hop_count = 0;
-  for (const PlannedTunnel& tunnel : tunnels) {
-    metric += sum_edges(graph, tunnel.current_edges, &Edge::metric);
-    hop_count += tunnel.current_edges.size();
-  }
-  return hop_count == 0 ? 0 : static_cast<std::uint32_t>(metric * kHopCostPercent / 100 / hop_count);
+Mbps get_margin(const Graph& graph, EdgeIndex edge) {
+  return Mbps{graph.get_details(edge).reservable_mbps} * kMarginPercent / 100;
 }
 
 }  // namespace
+
+std::vector<PlannedTunnel*> list_addresses(std::span<PlannedTunnel> tunnels) {
+  std::vector<PlannedTunnel*> addresses;
+  addresses.reserve(tunnels.size());
+  for (PlannedTunnel& tunnel : tunnels) {
+    addresses.push_back(&tunnel);
+  }
+  return addresses;
+}
 
 std::int32_t get_preferred_mbps(const Graph& graph, const Edge& edge) {
   if (!edge.is_usable || edge.is_drained || graph.get_node(edge.to).is_drained) {
@@ -77,53 +87,46 @@ std::int32_t get_preferred_mbps(const Graph& graph, const Edge& edge) {
 }
 
 Placement::Placement(const Graph& graph, PathFinder& finder, const FailureScenario& failure,
-                     std::vector<PlannedTunnel> tunnels)
+                     std::vector<PlannedTunnel*> tunnels)
     : graph_(graph),
       finder_(finder),
+      failed_edges_(failure.edges),
       tunnels_(std::move(tunnels)),
-      hop_cost_(compute_hop_cost(graph, tunnels_)),
       initial_bandwidth_(graph),
-      final_bandwidth_(graph) {
-  std::ranges::sort(tunnels_, {}, [](const PlannedTunnel& tunnel) {
-    return std::tuple(tunnel.priority, -tunnel.bandwidth_mbps, tunnel.id);
-  });
-  // A tunnel is listed twice if it crosses the conduit twice, or was moving when the inventories were taken.
-  const auto duplicates = std::ranges::unique(tunnels_, {}, &PlannedTunnel::id);
-  tunnels_.erase(duplicates.begin(), duplicates.end());
-
+      is_loaded_(graph.get_edges().size()) {
   for (const EdgeIndex edge : failure.edges) {
     initial_bandwidth_.set_avoided(edge, true);
-    final_bandwidth_.set_avoided(edge, true);
   }
-  target_time_ = compute_target_time(initial_bandwidth_, tunnels_);
-  for (const PlannedTunnel& tunnel : tunnels_) {
-    for (const EdgeIndex edge : tunnel.current_edges) {
-      final_bandwidth_.add_pending(edge, -tunnel.bandwidth_mbps);
-      final_bandwidth_.add_preemptible(edge, -tunnel.bandwidth_mbps);
-      releases_[tunnel.priority].push_back({edge, tunnel.bandwidth_mbps});
+  const auto is_enclosed = [&](NodeIndex node) {
+    return std::ranges::count(failure.enclosed_nodes, node) > 0;
+  };
+  std::erase_if(tunnels_, [&](PlannedTunnel* tunnel) {
+    tunnel->is_placed = false;
+    const bool is_released =
+        tunnel->is_head_end_routed || is_enclosed(graph.get_edge(tunnel->current_edges.front()).from) !=
+                                          is_enclosed(graph.get_edge(tunnel->current_edges.back()).to);
+    if (is_released) {
+      released_tunnels_.push_back(tunnel);
     }
-  }
-  std::erase_if(tunnels_, [&](const PlannedTunnel& tunnel) {
-    return std::ranges::count(failure.enclosed_nodes, graph.get_edge(tunnel.current_edges.front()).from) !=
-           std::ranges::count(failure.enclosed_nodes, graph.get_edge(tunnel.current_edges.back()).to);
+    return is_released;
+  });
+  // A tunnel that is moving may be listed with two paths.
+  std::ranges::stable_sort(tunnels_, {}, [](const PlannedTunnel* tunnel) {
+    return std::tuple(tunnel->priority, -tunnel->bandwidth_mbps, tunnel->id);
   });
   priority_tunnels_ = std::span(tunnels_).first(0);
-  margins_mbps_.resize(graph.get_edges().size());
-  for (EdgeIndex edge = 0; edge < margins_mbps_.size(); ++edge) {
-    margins_mbps_[edge] =
-        static_cast<std::int32_t>(graph.get_details(edge).reservable_mbps * kMarginPercent / 100);
-  }
 }
 
 bool Placement::run_step(WorkBudget& budget) {
-  WorkShare share(budget);
-  while (share.take_step()) {
+  for (WorkShare share(budget, kKeptTunnelUnits); share.take_step();) {
     if (pass_ == Pass::kLargestFirst && lacks_capacity()) {
       restart_smallest_first();
     } else if (!pass_tunnels_.empty()) {
+      budget.charge(pass_ == Pass::kKeep ? 0 : kSharedBypassUnits);
       place_tunnel(*pass_tunnels_.back());
       pass_tunnels_.pop_back();
     } else if (!start_next_pass()) {
+      set_margins(false);
       return true;
     }
   }
@@ -132,54 +135,60 @@ bool Placement::run_step(WorkBudget& budget) {
 
 std::vector<EdgeAssumption> Placement::list_assumptions() const {
   std::vector<EdgeAssumption> assumptions;
-  const auto edges = graph_.get_edges();
-  for (EdgeIndex edge = 0; edge < edges.size(); ++edge) {
-    if (const Mbps added_mbps = edges[edge].free_mbps - initial_bandwidth_.get_free_mbps(edge);
-        added_mbps > 0) {
-      assumptions.push_back({edge, edges[edge].free_mbps, static_cast<std::int32_t>(added_mbps),
-                             get_preferred_mbps(graph_, edges[edge])});
+  for (const EdgeIndex index : loaded_edges_) {
+    if (const Mbps added_mbps = initial_bandwidth_.get_pending_mbps(index); added_mbps > 0) {
+      const Edge& edge = graph_.get_edge(index);
+      assumptions.push_back(
+          {index, edge.free_mbps, static_cast<std::int32_t>(added_mbps), get_preferred_mbps(graph_, edge)});
     }
   }
   return assumptions;
 }
 
 void Placement::restart_smallest_first() {
-  for (PlannedTunnel& tunnel : priority_tunnels_) {
-    add_reservation(tunnel, -1);
-    tunnel.planned_edges.clear();
-    tunnel.bypass.reset();
+  Mbps smallest_mbps = kMaxMbps;
+  for (const PlannedTunnel* tunnel : priority_tunnels_) {
+    smallest_mbps = tunnel->is_placed ? smallest_mbps : tunnel->bandwidth_mbps;
   }
-  has_shortage_ = true;
+  for (PlannedTunnel* tunnel : priority_tunnels_) {
+    if (tunnel->is_placed && tunnel->bandwidth_mbps > smallest_mbps) {
+      set_placed(*tunnel, false);
+    }
+  }
   start_pass(Pass::kSmallestFirst);
 }
 
 bool Placement::start_next_pass() {
-  if (pass_ < Pass::kFillMargins) {
+  if (pass_ == Pass::kKeep) {
+    start_pass(Pass::kLargestFirst);
+  } else if (pass_ < Pass::kFillMargins) {
     start_pass(Pass::kFillMargins);
   } else if (pass_ == Pass::kFillMargins) {
     start_pass(Pass::kNewPath);
-  } else if (pass_ == Pass::kNewPath && priority_tunnels_.front().priority < kLowestPriority) {
+  } else if (pass_ == Pass::kNewPath && priority_tunnels_.front()->priority < kLowestPriority) {
     start_pass(Pass::kPreempt);
   } else {
-    const std::span remaining(std::to_address(priority_tunnels_.end()), std::to_address(tunnels_.end()));
-    if (remaining.empty()) {
+    for (PlannedTunnel* tunnel : priority_tunnels_) {
+      if (!tunnel->is_placed) {
+        set_choice(*tunnel, {PlanOutcome::kNoCapacity});
+      }
+    }
+    if (priority_tunnels_.data() + priority_tunnels_.size() == tunnels_.data() + tunnels_.size()) {
       return false;
     }
-    start_priority(
-        std::ranges::equal_range(remaining, remaining.front().priority, {}, &PlannedTunnel::priority));
+    start_priority();
   }
   return true;
 }
 
-void Placement::start_priority(std::span<PlannedTunnel> tunnels) {
-  // The graph counts only lower priorities as preemptible, so the other releases need no correction.
-  for (std::vector<Credit>& releases : std::span(releases_).first(tunnels.front().priority + 1)) {
-    for (const Credit& release : std::exchange(releases, {})) {
-      final_bandwidth_.add_preemptible(release.edge, release.bandwidth_mbps);
-    }
+void Placement::start_priority() {
+  const std::span remaining(std::to_address(priority_tunnels_.end()), std::to_address(tunnels_.end()));
+  priority_tunnels_ =
+      std::ranges::equal_range(remaining, remaining.front()->priority, {}, &PlannedTunnel::priority);
+  if (final_bandwidth_) {
+    create_final_bandwidth();
   }
-  priority_tunnels_ = tunnels;
-  start_pass(Pass::kLargestFirst);
+  start_pass(Pass::kKeep);
 }
 
 void Placement::start_pass(Pass pass) {
@@ -187,14 +196,75 @@ void Placement::start_pass(Pass pass) {
   pass_failure_count_ = 0;
   pass_tunnels_.clear();
   pass_cuts_.clear();
-  set_margins(pass < Pass::kFillMargins);
-  for (PlannedTunnel& tunnel : priority_tunnels_) {
-    if (tunnel.is_unplaced()) {
-      pass_tunnels_.push_back(&tunnel);
+  for (PlannedTunnel* tunnel : priority_tunnels_) {
+    if (!tunnel->is_placed &&
+        (pass > Pass::kLargestFirst || tunnel->choice.outcome <= PlanOutcome::kBypass)) {
+      pass_tunnels_.push_back(tunnel);
     }
   }
+  if (pass_tunnels_.empty()) {
+    return;
+  }
+  // A kept bypass may use the margin, so that a small change evicts none.
+  set_margins(pass == Pass::kLargestFirst || pass == Pass::kSmallestFirst);
   if (pass == Pass::kLargestFirst || pass >= Pass::kNewPath) {
     std::ranges::reverse(pass_tunnels_);
+  }
+  if (pass != Pass::kKeep && !pool_) {
+    prepare_searches();
+  }
+  if (pass >= Pass::kNewPath && !final_bandwidth_) {
+    create_final_bandwidth();
+  }
+}
+
+void Placement::create_final_bandwidth() {
+  BandwidthView& view = final_bandwidth_.emplace(graph_);
+  for (const EdgeIndex edge : failed_edges_) {
+    view.set_avoided(edge, true);
+  }
+  for (const auto* tunnels : {&tunnels_, &released_tunnels_}) {
+    for (const PlannedTunnel* tunnel : *tunnels) {
+      for (const EdgeIndex edge : tunnel->current_edges) {
+        view.add_pending(edge, -tunnel->bandwidth_mbps);
+        // The graph counts lower priorities as preemptible, although the failure releases them.
+        if (tunnel->priority > priority_tunnels_.front()->priority) {
+          view.add_preemptible(edge, -tunnel->bandwidth_mbps);
+        }
+      }
+      for (const EdgeIndex edge : tunnel->is_placed ? tunnel->make_planned_path() : EdgeList()) {
+        view.add_pending(edge, tunnel->bandwidth_mbps);
+      }
+    }
+  }
+}
+
+void Placement::prepare_searches() {
+  std::uint64_t metric = 0;
+  std::uint64_t hop_count = 0;
+  std::vector<std::uint64_t> delays_us;
+  const std::size_t stride = 1 + tunnels_.size() / kSampleCount;
+  for (std::size_t index = 0; index < tunnels_.size(); index += stride) {
+    const std::span<const EdgeIndex> path = tunnels_[index]->current_edges;
+    const std::uint64_t path_metric = sum_edges(graph_, path, &Edge::metric);
+    metric += path_metric;
+    mean_weighted_metric_ += weigh_metric(*tunnels_[index], path_metric);
+    hop_count += path.size();
+    delays_us.push_back(
+        sum_edges(graph_, path.first(find_lost_range(initial_bandwidth_, {}, path).end), &Edge::delay_us));
+  }
+  hop_cost_ = static_cast<std::uint32_t>(metric * kHopCostPercent / 100 / hop_count);
+  mean_weighted_metric_ /= static_cast<double>(delays_us.size());
+  // No repair is faster than the delay from the failure to its head-end, so the 99th percentile of that.
+  const auto percentile = delays_us.begin() + std::ssize(delays_us) * 99 / 100;
+  std::ranges::nth_element(delays_us, percentile);
+  target_time_ = Duration(*percentile);
+
+  pool_.emplace(graph_, hop_cost_);
+  for (std::size_t index = 0; index < tunnels_.size(); index += stride) {
+    if (const PlanChoice& choice = tunnels_[index]->choice; choice.outcome == PlanOutcome::kBypass) {
+      pool_->add_bypass(choice.route.edges);
+    }
   }
 }
 
@@ -204,94 +274,141 @@ bool Placement::lacks_capacity() const {
 
 void Placement::set_margins(bool has_margins) {
   if (std::exchange(has_margins_, has_margins) != has_margins) {
-    for (EdgeIndex edge = 0; edge < margins_mbps_.size(); ++edge) {
-      initial_bandwidth_.add_pending(edge, has_margins ? margins_mbps_[edge] : -margins_mbps_[edge]);
+    for (const EdgeIndex edge : loaded_edges_) {
+      initial_bandwidth_.add_pending(edge, (has_margins ? 1 : -1) * get_margin(graph_, edge));
     }
   }
 }
 
+PathQuery Placement::make_query(const PlannedTunnel& tunnel) const {
+  return {.source = graph_.get_edge(tunnel.current_edges.front()).from,
+          .destination = graph_.get_edge(tunnel.current_edges.back()).to,
+          .bandwidth_mbps = tunnel.bandwidth_mbps,
+          .priority = tunnel.priority,
+          .level = pass_ == Pass::kPreempt ? AdmissionLevel::kPreempt : AdmissionLevel::kUnreservedOnly,
+          .constraints = tunnel.constraints.get(),
+          .hop_cost = hop_cost_,
+          .bound_weight_percent = 100 + kHopCostPercent,
+          .honors_avoided = true,
+          .allows_drained = true};
+}
+
+// Whether `edge` can join a bypass of `tunnel` without making it a last resort.
+bool Placement::has_preferred_room(const PlannedTunnel& tunnel, EdgeIndex edge) const {
+  const Edge& fields = graph_.get_edge(edge);
+  return initial_bandwidth_.get_free_mbps(edge) + std::min(0, fields.congestion_offset_mbps) >=
+             tunnel.bandwidth_mbps &&
+         fields.is_usable && !initial_bandwidth_.is_avoided(edge) &&
+         !is_drained(graph_, fields, graph_.get_edge(tunnel.current_edges.back()).to);
+}
+
+// The new path of another tunnel may count on the release of what `bypass` would keep.
+bool Placement::can_keep_path(const PlannedTunnel& tunnel, const Bypass& bypass) const {
+  const auto has_capacity = [&](EdgeIndex edge) {
+    return final_bandwidth_->get_free_mbps(edge) >= tunnel.bandwidth_mbps;
+  };
+  const std::span<const EdgeIndex> path = tunnel.current_edges;
+  return !final_bandwidth_ || (std::ranges::all_of(path.first(bypass.branch_index), has_capacity) &&
+                               std::ranges::all_of(path.subspan(bypass.merge_index), has_capacity));
+}
+
 void Placement::place_tunnel(PlannedTunnel& tunnel) {
-  const PathQuery query{
-      .source = graph_.get_edge(tunnel.current_edges.front()).from,
-      .destination = graph_.get_edge(tunnel.current_edges.back()).to,
-      .bandwidth_mbps = tunnel.bandwidth_mbps,
-      .priority = tunnel.priority,
-      .level = pass_ == Pass::kPreempt ? AdmissionLevel::kPreempt : AdmissionLevel::kUnreservedOnly,
-      .constraints = tunnel.constraints.get(),
-      .hop_cost = hop_cost_,
-      .bound_weight_percent = 100 + kHopCostPercent,
-      .honors_avoided = true,
-      .allows_drained = true};
   const bool keeps_path = pass_ < Pass::kNewPath;
-  const BandwidthView& view = keeps_path ? initial_bandwidth_ : final_bandwidth_;
+  if ((keeps_path && keep_bypass(tunnel)) || pass_ == Pass::kKeep) {
+    return;
+  }
+  const BandwidthView& view = keeps_path ? initial_bandwidth_ : *final_bandwidth_;
   if (pass_cuts_.is_blocked(view, tunnel.current_edges, tunnel.bandwidth_mbps, keeps_path)) {
     ++pass_failure_count_;
     return;
   }
-  if (keeps_path) {
-    place_bypass(tunnel, query);
-  } else if (std::optional<Path> path = finder_.find_path(final_bandwidth_, query)) {
-    tunnel.planned_edges = std::move(path->edges);
-    tunnel.needs_preemption = path->needs_preemption;
-  }
-  tunnel.penalties = assess_penalties(view, tunnel.bypass ? tunnel.bypass->edges : tunnel.planned_edges,
-                                      tunnel.current_edges, tunnel.bandwidth_mbps);
-  add_reservation(tunnel, 1);
-  if (tunnel.planned_edges.empty() && pass_ != Pass::kPreempt) {
+  keeps_path ? place_bypass(tunnel) : place_new_path(tunnel);
+  if (!tunnel.is_placed && pass_ != Pass::kPreempt) {
     ++pass_failure_count_;
     pass_cuts_.record_failure(view, tunnel.current_edges, tunnel.bandwidth_mbps, keeps_path);
   }
 }
 
-void Placement::place_bypass(PlannedTunnel& tunnel, const PathQuery& query) {
-  std::optional<BypassChoice> choice =
-      can_keep_bypass(tunnel, query) ? *tunnel.previous_choice : choose_bypass(tunnel, query);
-  const auto is_drained = [&](const BypassChoice& candidate) {
-    return assess_penalties(initial_bandwidth_, candidate.bypass.edges, tunnel.current_edges,
-                            tunnel.bandwidth_mbps)
-        .is_drained;
-  };
-  // A bypass without a drain may fit into the margins.
-  if (choice && has_margins_ && is_drained(*choice)) {
-    set_margins(false);
-    if (auto undrained = choose_bypass(tunnel, query); undrained && !is_drained(*undrained)) {
-      choice = std::move(undrained);
-    }
-    set_margins(true);
-  }
-  // A tunnel of a higher priority may count on the release of what this one would keep.
-  const auto has_capacity = [&](EdgeIndex edge) {
-    return final_bandwidth_.get_free_mbps(edge) >= tunnel.bandwidth_mbps;
-  };
-  const std::span<const EdgeIndex> path = tunnel.current_edges;
-  if (!choice || !std::ranges::all_of(path.first(choice->bypass.branch_index), has_capacity) ||
-      !std::ranges::all_of(path.subspan(choice->bypass.merge_index), has_capacity)) {
-    return;
-  }
-  tunnel.planned_edges = choice->bypass.apply(path);
-  tunnel.bypass = std::move(choice->bypass);
-  tunnel.best_metric = choice->best_metric;
-  const double best_metric = weigh_metric(tunnel, tunnel.best_metric);
-  best_metric_sum_ += best_metric;
-  added_metric_sum_ +=
-      weigh_metric(tunnel, sum_edges(graph_, tunnel.planned_edges, &Edge::metric)) - best_metric;
-}
-
-bool Placement::can_keep_bypass(const PlannedTunnel& tunnel, const PathQuery& query) const {
-  if (tunnel.previous_choice == nullptr) {
+bool Placement::keep_bypass(PlannedTunnel& tunnel) {
+  PlanChoice& choice = tunnel.choice;
+  if (choice.outcome != PlanOutcome::kBypass || !can_keep_path(tunnel, choice.route) ||
+      !std::ranges::all_of(choice.route.edges,
+                           [&](EdgeIndex edge) { return has_preferred_room(tunnel, edge); })) {
     return false;
   }
-  const Bypass& bypass = tunnel.previous_choice->bypass;
-  const EdgeFilter filter(initial_bandwidth_, query);
-  return std::ranges::none_of(bypass.edges,
-                              [&](EdgeIndex edge) {
-                                const EdgeVerdict verdict = filter.assess_edge(edge);
-                                return verdict.rejection || verdict.is_drained || verdict.is_congested;
-                              }) &&
-         meets_constraints(initial_bandwidth_, query.constraints, bypass.apply(tunnel.current_edges));
+  tunnel.is_choice_new |= is_last_resort(std::exchange(choice.penalties, {}));
+  set_placed(tunnel, true);
+  return true;
 }
 
-std::optional<BypassChoice> Placement::choose_bypass(const PlannedTunnel& tunnel, const PathQuery& query) {
+void Placement::place_bypass(PlannedTunnel& tunnel) {
+  const auto assess = [&](const SearchedBypass& candidate) {
+    return assess_penalties(initial_bandwidth_, candidate.bypass.edges, tunnel.current_edges,
+                            tunnel.bandwidth_mbps);
+  };
+  RoutePenalties penalties;
+  std::optional<SearchedBypass> found = share_bypass(tunnel);
+  if (!found && (found = search_bypass(tunnel))) {
+    // A bypass without a drain may fit into the margins.
+    if (has_margins_ && assess(*found).is_drained) {
+      set_margins(false);
+      if (auto undrained = search_bypass(tunnel); undrained && !assess(*undrained).is_drained) {
+        found = std::move(undrained);
+      }
+      set_margins(true);
+    }
+    penalties = assess(*found);
+    pool_->add_bypass(found->bypass.edges);
+  }
+  if (!found || !can_keep_path(tunnel, found->bypass)) {
+    return;
+  }
+  set_choice(tunnel,
+             {.outcome = PlanOutcome::kBypass, .penalties = penalties, .route = std::move(found->bypass)});
+  tunnel.best_metric = static_cast<float>(found->best_metric);
+  tunnel.added_metric =
+      static_cast<float>(sum_edges(graph_, tunnel.make_planned_path(), &Edge::metric)) - tunnel.best_metric;
+  set_placed(tunnel, true);
+}
+
+void Placement::place_new_path(PlannedTunnel& tunnel) {
+  const PathQuery query = make_query(tunnel);
+  const BandwidthView& view = *final_bandwidth_;
+  const auto assess = [&](const EdgeList& edges) {
+    return assess_penalties(view, edges, tunnel.current_edges, tunnel.bandwidth_mbps);
+  };
+  const EdgeList& old_edges = tunnel.choice.route.edges;
+  const bool is_kept = tunnel.choice.outcome == PlanOutcome::kNewPath &&
+                       !check_path(view, query, old_edges) && !is_last_resort(assess(old_edges));
+  if (const std::optional<Path> path =
+          is_kept ? describe_path(view, query, old_edges) : finder_.find_path(view, query)) {
+    set_choice(tunnel,
+               {PlanOutcome::kNewPath, path->needs_preemption, assess(path->edges), {.edges = path->edges}});
+    set_placed(tunnel, true);
+  }
+}
+
+std::optional<Placement::SearchedBypass> Placement::share_bypass(const PlannedTunnel& tunnel) {
+  const std::span<const EdgeIndex> path = tunnel.current_edges;
+  const LostRange lost = find_lost_range(initial_bandwidth_, {}, path);
+  if (tunnels_.size() < kMinSharingTunnelCount || lost.end == 0) {
+    return std::nullopt;
+  }
+  const auto metric = static_cast<double>(sum_edges(graph_, path, &Edge::metric));
+  const double max_added_cost =
+      std::min(metric, kMaxSharedStretch * mean_weighted_metric_ / weigh_metric(tunnel, 1));
+  std::optional<Bypass> bypass =
+      pool_->find_bypass(path, lost, static_cast<std::int64_t>(max_added_cost),
+                         [&](EdgeIndex edge) { return has_preferred_room(tunnel, edge); });
+  const EdgeList edges = bypass ? bypass->apply(path) : EdgeList();
+  if (!bypass || !meets_constraints(initial_bandwidth_, tunnel.constraints.get(), edges)) {
+    return std::nullopt;
+  }
+  return SearchedBypass{std::move(*bypass), sum_edges(graph_, edges, &Edge::metric)};
+}
+
+std::optional<Placement::SearchedBypass> Placement::search_bypass(const PlannedTunnel& tunnel) {
+  const PathQuery query = make_query(tunnel);
   const std::span<const EdgeIndex> path = tunnel.current_edges;
   const LostRange lost = find_lost_range(initial_bandwidth_, {}, path);
   std::optional<Bypass> chosen =
@@ -320,15 +437,30 @@ std::optional<BypassChoice> Placement::choose_bypass(const PlannedTunnel& tunnel
       chosen = std::move(narrow);
     }
   }
-  return BypassChoice{std::move(*chosen), unweighted_best_metric};
+  return SearchedBypass{std::move(*chosen), unweighted_best_metric};
 }
 
-void Placement::add_reservation(const PlannedTunnel& tunnel, Mbps factor) {
-  for (const EdgeIndex edge : tunnel.planned_edges) {
-    final_bandwidth_.add_pending(edge, factor * tunnel.bandwidth_mbps);
-    if (std::ranges::count(tunnel.current_edges, edge) == 0) {
-      initial_bandwidth_.add_pending(edge, factor * tunnel.bandwidth_mbps);
+void Placement::set_placed(PlannedTunnel& tunnel, bool is_placed) {
+  tunnel.is_placed = is_placed;
+  const Mbps delta_mbps = is_placed ? tunnel.bandwidth_mbps : -tunnel.bandwidth_mbps;
+  const bool is_bypass = tunnel.choice.outcome == PlanOutcome::kBypass;
+  for (const EdgeIndex edge : tunnel.choice.route.edges) {
+    if (!is_bypass && std::ranges::count(tunnel.current_edges, edge) > 0) {
+      continue;
     }
+    initial_bandwidth_.add_pending(edge, delta_mbps);
+    if (!is_loaded_[edge]) {
+      is_loaded_[edge] = true;
+      loaded_edges_.push_back(edge);
+      initial_bandwidth_.add_pending(edge, has_margins_ ? get_margin(graph_, edge) : 0);
+    }
+  }
+  for (const EdgeIndex edge : final_bandwidth_ ? tunnel.make_planned_path() : EdgeList()) {
+    final_bandwidth_->add_pending(edge, delta_mbps);
+  }
+  if (is_bypass) {
+    best_metric_sum_ += static_cast<double>(delta_mbps) * tunnel.best_metric;
+    added_metric_sum_ += static_cast<double>(delta_mbps) * tunnel.added_metric;
   }
 }
 

@@ -1,42 +1,56 @@
-// Computes paths that fit together for the tunnels that a failure takes down. The result depends only on the
-// graph, the tunnels and the failure, so the routers' plans and `pomona plan` agree. It runs in steps, so
-// that a router stays responsive.
+// Computes paths that fit together for the tunnels that a failure takes down. The routers' plans and `pomona
+// plan` both use it. It runs in steps, so that a router stays responsive.
 //
 // Tunnels are placed by priority. Each gets a bypass if one fits before anything is released, because all
 // repairs start at once. The others get a new path, which their head-ends signal after the releases.
 //
-// Within a priority, the largest go first, which packs best. If many are left over, the priority is placed
-// again with the smallest first: the same bandwidth then restores the most tunnels, and the few that remain
-// are too large to race for every fragment.
+// Within a priority, the tunnels of an earlier placement keep their bypasses while those fit, so that the
+// work follows the size of the change. Of the others the largest go first, which packs best. If many are left
+// over, the priority is placed again with the smallest first: the same bandwidth then restores the most
+// tunnels, and the few that remain are too large to race for every fragment.
 #pragma once
 
-#include "core/placement/bypass.h"
+#include "core/placement/bypass_pool.h"
 #include "core/placement/full_cuts.h"
 
 namespace pomona {
 
-struct BypassChoice {
-  Bypass bypass;
-  std::uint64_t best_metric = 0;  // Of the path with the shortest bypass that fitted.
+enum class PlanOutcome : std::uint8_t { kUnplanned, kBypass, kNewPath, kNoCapacity };
+
+// The result for one tunnel. The next placement for the same failure and path starts from it.
+struct PlanChoice {
+  PlanOutcome outcome = PlanOutcome::kUnplanned;
+  bool needs_preemption = false;
+  RoutePenalties penalties;
+  Bypass route;  // A new path has only its edges.
 };
+
+inline bool is_last_resort(RoutePenalties penalties) {
+  return penalties.is_drained || penalties.is_congested;
+}
 
 struct PlannedTunnel {
   TunnelId id{};
-  RouterId head_end{};
   Mbps bandwidth_mbps = 0;
   Priority priority = kLowestPriority;
   bool is_head_end_routed = false;
   std::shared_ptr<const ResolvedConstraints> constraints;
   EdgeList current_edges;
-  const BypassChoice* previous_choice = nullptr;  // For the same failure and path. It is kept if it fits.
-  EdgeList planned_edges;                         // Empty if no path fits.
-  std::optional<Bypass> bypass;   // What makes `planned_edges` of `current_edges`, unless it is a new path.
-  std::uint64_t best_metric = 0;  // See BypassChoice.
-  bool needs_preemption = false;
-  RoutePenalties penalties;  // Of the bypass or the new path.
 
-  [[nodiscard]] bool is_unplaced() const { return planned_edges.empty() && !is_head_end_routed; }
+  PlanChoice choice;
+  bool is_choice_new = false;  // A placement sets it when it changes `choice`, and never clears it.
+  bool is_placed = false;      // The running placement has counted the bandwidth of `choice`.
+  // The metric of the path with the shortest bypass that fitted, and what the chosen one adds to that.
+  float best_metric = 0;
+  float added_metric = 0;
+
+  // Empty if no path fits.
+  [[nodiscard]] EdgeList make_planned_path() const {
+    return choice.outcome == PlanOutcome::kBypass ? choice.route.apply(current_edges) : choice.route.edges;
+  }
 };
+
+std::vector<PlannedTunnel*> list_addresses(std::span<PlannedTunnel> tunnels);
 
 // What a plan assumes about a link direction that it adds bandwidth to.
 struct EdgeAssumption {
@@ -59,60 +73,74 @@ struct FailureScenario {
 class Placement {
  public:
   // Valid while the structure of `graph` stays the same. Each tunnel has a complete current path, whose
-  // reservations `graph` still shows. `finder` supplies only the memory and the distance bounds of searches.
+  // reservations `graph` still shows, and a choice whose edges have not changed since it was made. A tunnel
+  // that is head-end routed or only released keeps its choice. `finder` supplies only the memory and the
+  // distance bounds of searches.
   Placement(const Graph& graph, PathFinder& finder, const FailureScenario& failure,
-            std::vector<PlannedTunnel> tunnels);
+            std::vector<PlannedTunnel*> tunnels);
 
   // Searches while `budget` lasts. Returns whether the plan is complete.
   bool run_step(WorkBudget& budget);
 
-  [[nodiscard]] const std::vector<PlannedTunnel>& get_tunnels() const { return tunnels_; }
-  // Whether the tunnels of some priority had to be placed smallest first.
-  [[nodiscard]] bool has_shortage() const { return has_shortage_; }
   [[nodiscard]] std::vector<EdgeAssumption> list_assumptions() const;
 
  private:
   // The passes over the tunnels of one priority. Each takes those that are still unplaced.
   enum class Pass : std::uint8_t {
-    kLargestFirst,   // Leaves a margin on every link.
-    kSmallestFirst,  // The same, after undoing kLargestFirst.
+    kKeep,           // The smallest first, so that a link that has lost room evicts few tunnels.
+    kLargestFirst,   // Leaves a margin on every link, and skips the tunnels that had no bypass last time.
+    kSmallestFirst,  // Leaves the margin too, after undoing the tunnels that are larger than an unplaced one.
     kFillMargins,
     kNewPath,  // This pass and the next place no bypass.
     kPreempt,
   };
 
+  struct SearchedBypass {
+    Bypass bypass;
+    std::uint64_t best_metric = 0;  // See PlannedTunnel.
+  };
+
   void restart_smallest_first();
   // Returns false if the plan is complete.
   bool start_next_pass();
-  void start_priority(std::span<PlannedTunnel> tunnels);
+  void start_priority();
   void start_pass(Pass pass);
+  void create_final_bandwidth();
+  void prepare_searches();
   [[nodiscard]] bool lacks_capacity() const;
   void set_margins(bool has_margins);
+  [[nodiscard]] PathQuery make_query(const PlannedTunnel& tunnel) const;
+  [[nodiscard]] bool has_preferred_room(const PlannedTunnel& tunnel, EdgeIndex edge) const;
+  [[nodiscard]] bool can_keep_path(const PlannedTunnel& tunnel, const Bypass& bypass) const;
   void place_tunnel(PlannedTunnel& tunnel);
-  void place_bypass(PlannedTunnel& tunnel, const PathQuery& query);
-  [[nodiscard]] bool can_keep_bypass(const PlannedTunnel& tunnel, const PathQuery& query) const;
-  [[nodiscard]] std::optional<BypassChoice> choose_bypass(const PlannedTunnel& tunnel,
-                                                          const PathQuery& query);
-  // Counts the planned path of `tunnel` once more, or with -1 once less.
-  void add_reservation(const PlannedTunnel& tunnel, Mbps factor);
+  bool keep_bypass(PlannedTunnel& tunnel);
+  void place_bypass(PlannedTunnel& tunnel);
+  void place_new_path(PlannedTunnel& tunnel);
+  [[nodiscard]] std::optional<SearchedBypass> share_bypass(const PlannedTunnel& tunnel);
+  [[nodiscard]] std::optional<SearchedBypass> search_bypass(const PlannedTunnel& tunnel);
+  void set_placed(PlannedTunnel& tunnel, bool is_placed);
 
   const Graph& graph_;
   PathFinder& finder_;
-  std::vector<PlannedTunnel> tunnels_;  // By priority, then the largest first.
-  // By priority, the bandwidth that the failure releases and that the graph still shows as preemptible.
-  std::array<std::vector<Credit>, kPriorityCount> releases_;
-  std::uint32_t hop_cost_;
-  BandwidthView initial_bandwidth_;  // With what the plan adds, before anything is released.
-  BandwidthView final_bandwidth_;
-  // Weighted by bandwidth: the metrics of the best bypasses so far, and what the chosen ones add to that.
+  std::vector<EdgeIndex> failed_edges_;
+  std::vector<PlannedTunnel*> tunnels_;           // By priority, then the largest first.
+  std::vector<PlannedTunnel*> released_tunnels_;  // They get no choice.
+  BandwidthView initial_bandwidth_;               // With what the plan adds, before anything is released.
+  std::vector<EdgeIndex> loaded_edges_;  // Those that the plan has added to. Only they have a margin.
+  std::vector<bool> is_loaded_;
+  bool has_margins_ = false;
+  std::optional<BandwidthView> final_bandwidth_;  // After the releases. Created for the first new path.
+  // Weighted by bandwidth: the sums of best_metric and added_metric over the placed bypasses.
   double best_metric_sum_ = 0;
   double added_metric_sum_ = 0;
-  Duration target_time_;                    // Within which a repair should reach its head-end.
-  std::vector<std::int32_t> margins_mbps_;  // By edge.
-  bool has_margins_ = false;
-  bool has_shortage_ = false;
 
-  std::span<PlannedTunnel> priority_tunnels_;  // Those of the current priority.
+  // Set before the first search.
+  std::optional<BypassPool> pool_;
+  std::uint32_t hop_cost_ = 0;
+  double mean_weighted_metric_ = 0;  // Of the current paths.
+  Duration target_time_{};           // Within which a repair should reach its head-end.
+
+  std::span<PlannedTunnel*> priority_tunnels_;  // Those of the current priority.
   Pass pass_ = Pass::kPreempt;
   std::vector<PlannedTunnel*> pass_tunnels_;  // What the current pass has yet to place, the next one last.
   std::ptrdiff_t pass_failure_count_ = 0;

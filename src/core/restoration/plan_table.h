@@ -9,6 +9,12 @@
 
 namespace pomona {
 
+// A link's smallest tunnels beyond this number have no entry.
+inline constexpr std::size_t kMaxInventoryTunnelCount = 20'000;
+// Searches and plan traffic both grow with the length of the paths. An SRLG whose tunnels have more hops in
+// all has no plan, which would cost more than it gains: see the ring in journal/restoration.md.
+inline constexpr std::size_t kMaxPlanHopCount = 350'000;
+
 // An entry applies to any LSP of its tunnel that has the route for which it was computed.
 std::uint32_t compute_route_hash(std::span<const LinkId> route);
 
@@ -26,7 +32,9 @@ struct PlanEntry {
   // capacity.
   Bypass bypass;
   RepairDelays delays;
-  RoutePenalties penalties;  // Those that the planner knew of.
+  RoutePenalties penalties;             // Those that the planner knew of.
+  std::uint64_t structure_version = 0;  // Of the graph whose edges it names.
+  TimePoint link_gain_time;             // See TeDatabase::get_last_link_gain_time, as of its arrival.
 };
 
 struct LinkPlan {
@@ -36,7 +44,7 @@ struct LinkPlan {
     Mbps free_mbps = 0;
   };
 
-  std::uint64_t structure_version = 0;  // Of the graph whose edges the entries name.
+  std::uint32_t sequence = 0;  // Of the last message.
   absl::flat_hash_map<TunnelId, PlanEntry> entries;
   std::vector<Residual> residuals;
 };
@@ -45,9 +53,10 @@ class PlanTable {
  public:
   explicit PlanTable(TeDatabase& ted) : ted_(ted) {}
 
-  // Ignores a plan that is not for an SRLG of an own link.
-  void replace_plan(GroupId srlg, const wire::LinkPlan& plan);
-  // Returns nullptr if there is none. The result is valid until the next replace_plan.
+  // Ignores a plan that is not for an SRLG of an own link. Returns false if an earlier message is missing.
+  bool update_plan(GroupId srlg, const wire::LinkPlan& plan);
+  void replace_plan(GroupId srlg, const wire::LinkPlan& plan) { update_plan(srlg, plan); }
+  // Returns nullptr if there is none. The result is valid until the next update_plan.
   [[nodiscard]] const LinkPlan* find_plan(LinkId link, GroupId srlg) const;
   // Returns nullptr unless `plan` has an entry for the route of `path`, whose links are as the planner knew
   // them.
@@ -58,6 +67,7 @@ class PlanTable {
 
   TeDatabase& ted_;
   std::map<std::pair<LinkId, GroupId>, LinkPlan> plans_;
+  std::uint64_t structure_version_ = 0;  // Of the graph in which all of `plans_` were for own SRLGs.
 };
 
 }  // namespace pomona

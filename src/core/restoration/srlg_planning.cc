@@ -21,14 +21,19 @@ SrlgPlanning::SrlgPlanning(Context& context, const RouterSettings& settings, TeD
     planner_.handle_inventory(GroupId{payload.srlg()}, payload.inventory(), std::move(bytes));
   });
   datagrams.add_handler(wire::DatagramPayload::kPlan, [this](const auto& payload, auto&& /*bytes*/) {
-    plans_.replace_plan(GroupId{payload.srlg()}, payload.plan());
+    if (!plans_.update_plan(GroupId{payload.srlg()}, payload.plan()) || payload.plan().needs_inventory()) {
+      reporter_.resend_inventory(LinkId{payload.plan().link()}, GroupId{payload.srlg()});
+    }
   });
 }
 
 void SrlgPlanning::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.lost_edges.empty() || !changes.gained_edges.empty() || changes.has_attribute_change ||
       changes.has_restarted_router) {
-    reporter_.schedule_check();
+    reporter_.handle_topology_change();
+  }
+  if (changes.has_bandwidth_increase || changes.has_external_trigger()) {
+    planner_.handle_improvement();
   }
 }
 

@@ -30,28 +30,37 @@ class PlacementTest : public testing::Test {
     return graph.find_edge(graph.find_node(make_router_id(router)), make_link_id(link));
   }
 
-  // Returns the last link that the plan gives each tunnel from a to c, by its bandwidth.
-  std::map<Mbps, std::string> compute_plan(const std::map<Mbps, Priority>& priorities_by_bandwidth) {
-    std::vector<PlannedTunnel> tunnels;
-    tunnels.reserve(priorities_by_bandwidth.size());
-    for (const auto& [bandwidth_mbps, priority] : priorities_by_bandwidth) {
-      tunnels.push_back({.id = TunnelId{tunnels.size()},
-                         .bandwidth_mbps = bandwidth_mbps,
-                         .priority = priority,
-                         .current_edges = {find_edge("a", "ab"), find_edge("b", "cut")}});
-    }
-    Placement placement(graph, finder, failure, tunnels);
+  void add_tunnel(Mbps bandwidth_mbps, Priority priority) {
+    tunnels.push_back({.id = TunnelId{tunnels.size()},
+                       .bandwidth_mbps = bandwidth_mbps,
+                       .priority = priority,
+                       .current_edges = {find_edge("a", "ab"), find_edge("b", "cut")}});
+  }
+
+  void run_placement() {
+    Placement placement(graph, finder, failure, list_addresses(tunnels));
     for (WorkBudget budget; !placement.run_step(budget); budget.begin_slice()) {
     }
+  }
+
+  // Adds tunnels from a to c. Returns the last link that the plan gives each tunnel so far, by its bandwidth.
+  std::map<Mbps, std::string> compute_plan(const std::map<Mbps, Priority>& priorities_by_bandwidth) {
+    for (const auto& [bandwidth_mbps, priority] : priorities_by_bandwidth) {
+      add_tunnel(bandwidth_mbps, priority);
+    }
+    run_placement();
     std::map<Mbps, std::string> last_links;
-    for (const PlannedTunnel& tunnel : placement.get_tunnels()) {
-      last_links[tunnel.bandwidth_mbps] =
-          tunnel.planned_edges.empty() ? "none" : graph.get_link_name(tunnel.planned_edges.back());
-      last_links[tunnel.bandwidth_mbps] += tunnel.needs_preemption ? ", preempting" : "";
+    for (const PlannedTunnel& tunnel : tunnels) {
+      if (const EdgeList path = tunnel.make_planned_path();
+          tunnel.choice.outcome != PlanOutcome::kUnplanned) {
+        last_links[tunnel.bandwidth_mbps] = path.empty() ? "none" : graph.get_link_name(path.back());
+        last_links[tunnel.bandwidth_mbps] += tunnel.choice.needs_preemption ? ", preempting" : "";
+      }
     }
     return last_links;
   }
 
+  std::vector<PlannedTunnel> tunnels;
   Graph graph;
   PathFinder finder{graph, make_router_id("b")};
   FailureScenario failure;
@@ -102,15 +111,49 @@ TEST_F(PlacementTest, ReleasedBandwidthIsNotAlsoPreemptible) {
   failure.edges.push_back(find_edge("a", "ab"));
   failure.edges.push_back(find_edge("b", "ab"));
 
-  Placement placement(graph, finder, failure,
-                      {{.id = TunnelId{1}, .bandwidth_mbps = 800, .priority = 0, .current_edges = {cut}},
-                       {.id = TunnelId{2},
-                        .bandwidth_mbps = 700,
-                        .current_edges = {find_edge("a", "ab"), find_edge("b", "near")}}});
-  for (WorkBudget budget; !placement.run_step(budget); budget.begin_slice()) {
+  tunnels = {{.id = TunnelId{1}, .bandwidth_mbps = 800, .priority = 0, .current_edges = {cut}},
+             {.id = TunnelId{2},
+              .bandwidth_mbps = 700,
+              .current_edges = {find_edge("a", "ab"), find_edge("b", "near")}}};
+  run_placement();
+
+  EXPECT_EQ(tunnels.front().choice.outcome, PlanOutcome::kNoCapacity);
+}
+
+TEST_F(PlacementTest, NewTunnelDisplacesNoBypassOfItsPriority) {
+  compute_plan({{300, 7}, {400, 7}});
+  const std::uint64_t search_count = finder.get_search_count();
+
+  EXPECT_THAT(compute_plan({{900, 7}}), ElementsAre(Pair(300, "near"), Pair(400, "near"), Pair(900, "far")));
+  EXPECT_EQ(finder.get_search_count(), search_count + 1);
+}
+
+TEST_F(PlacementTest, NewTunnelDisplacesTheLargestBypassOfALowerPriority) {
+  compute_plan({{100, 7}, {200, 7}, {600, 7}});
+
+  EXPECT_THAT(compute_plan({{500, 0}}),
+              ElementsAre(Pair(100, "near"), Pair(200, "near"), Pair(500, "near"), Pair(600, "far")));
+}
+
+TEST_F(PlacementTest, TunnelWithoutCapacityGetsABypassOnceOneFits) {
+  ASSERT_EQ(compute_plan({{600, 7}, {700, 7}, {800, 7}}).at(800), "none");
+  tunnels.erase(tunnels.begin());
+
+  EXPECT_THAT(compute_plan({}), ElementsAre(Pair(700, "far"), Pair(800, "near")));
+}
+
+TEST_F(PlacementTest, SmallTunnelsShareBypassesUntilThoseAreFull) {
+  std::map<Mbps, Priority> priorities_by_bandwidth;
+  for (Mbps bandwidth_mbps = 1; bandwidth_mbps <= 55; ++bandwidth_mbps) {
+    priorities_by_bandwidth[bandwidth_mbps] = kLowestPriority;
   }
 
-  EXPECT_TRUE(placement.get_tunnels().front().is_unplaced());
+  std::map<std::string, Mbps> loads_mbps;
+  for (const auto& [bandwidth_mbps, link] : compute_plan(priorities_by_bandwidth)) {
+    loads_mbps[link] += bandwidth_mbps;
+  }
+  EXPECT_THAT(loads_mbps, ElementsAre(Pair("far", 560), Pair("near", 980)));
+  EXPECT_EQ(finder.get_search_count(), 2);
 }
 
 TEST_F(PlacementTest, TunnelWithOneEnclosedEndIsOnlyReleased) {

@@ -52,7 +52,7 @@ class SrlgPlannerTest : public testing::Test {
     wire::LinkInventory& inventory = *payload.mutable_inventory();
     inventory.set_owner(to_integer(make_router_id(reporter)));
     inventory.set_link(to_integer(route.front()));
-    inventory.set_changed_mbps(kMaxMbps);
+    inventory.set_is_complete(true);
     for (std::uint64_t id = 0; id < tunnel_count; ++id) {
       tunnel.set_tunnel(id);
       *inventory.add_tunnels() = tunnel;
@@ -121,7 +121,7 @@ TEST_F(SrlgPlannerTest, SrlgWithTooManyHopsIsNotSearched) {
   report_tunnels(4000, 100);
 
   complete_plan();
-  EXPECT_EQ(ted.get_finder().get_search_count(), kReplySearchCount);
+  EXPECT_EQ(ted.get_finder().get_search_count(), 0);
 }
 
 }  // namespace
