@@ -39,6 +39,7 @@ Each entry records a design decision: the problem, the options with their number
 | [wakeups](wakeups.md) | What does a wake-up cost? |
 | [overload](overload.md) | How do adjacencies survive a lack of CPU time? |
 | [scheduler](scheduler.md) | Which modules run in a slice, and who reads the lag? |
+| [repair-precedence](repair-precedence.md) | How do repairs get the cores that 600 routers share? |
 | [scale](scale.md) | What changes on several machines, and with 6,000 routers? |
 
 ## Saved requests and deployment

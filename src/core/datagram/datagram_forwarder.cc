@@ -75,7 +75,8 @@ TimePoint DatagramForwarder::get_send_time(LinkId link) const {
   if (outbox == outboxes_.end()) {
     return kNever;
   }
-  return outbox->second.is_urgent ? context_.now.monotonic : next_send_times_.at(link);
+  return outbox->second.is_urgent ? context_.now.monotonic
+                                  : std::max(next_send_times_.at(link), context_.overload.get_flush_time());
 }
 
 bool DatagramForwarder::is_next_datagram_signaling(LinkId link) const {

@@ -234,13 +234,16 @@ TimePoint Flooder::get_topology_flush_time(const FloodingNeighbor& neighbor) con
   if (!neighbor.is_writable || !queue.has_work()) {
     return kNever;
   }
-  const TimePoint flush_time =
-      topology_throttle_.get_next_flush_time(context_.now.monotonic < restoration_ends_at_);
-  return queue.has_synchronization() ? flush_time : std::max(flush_time, restoration_ends_at_);
+  const bool is_restoring = context_.now.monotonic < restoration_ends_at_;
+  const TimePoint flush_time = topology_throttle_.get_next_flush_time(is_restoring);
+  if (queue.has_synchronization() && is_restoring) {
+    return flush_time;
+  }
+  return std::max({flush_time, restoration_ends_at_, context_.overload.get_flush_time()});
 }
 
 TimePoint Flooder::get_bandwidth_flush_time(const FloodingNeighbor& neighbor) const {
-  return std::max(neighbor.bandwidth_flush_at, restoration_ends_at_);
+  return std::max(neighbor.bandwidth_flush_at, context_.overload.get_flush_time());
 }
 
 bool Flooder::has_pending_bandwidth() const {

@@ -33,6 +33,9 @@ class Flooder {
   void set_writable(LinkId link, bool is_writable);
 
   void run_timers(const Synchronizer::Activity& activity);
+  [[nodiscard]] bool is_in_flooding_topology(LinkId link) const {
+    return flooding_topology_.get_role(link) != FloodingRole::kNone;
+  }
   [[nodiscard]] bool needs_frame(LinkId link) const;
   // Returns whether it added more than digests. The last record may exceed `max_bytes`.
   bool fill_frame(LinkId link, wire::Frame& frame, std::ptrdiff_t max_bytes);

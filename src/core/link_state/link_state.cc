@@ -313,6 +313,10 @@ bool LinkState::is_link_unstable(LinkId link) const {
   return edge != kNoEdge && get_graph().get_edge(edge).is_unstable;
 }
 
+bool LinkState::is_in_flooding_topology(LinkId link) const {
+  return modules_->flooder.is_in_flooding_topology(link);
+}
+
 std::optional<Duration> LinkState::get_measured_delay(LinkId link) const {
   const Duration delay = modules_->adjacencies.find_adjacency(link)->get_delay_monitor().get_measured_delay();
   return delay > Duration{} ? std::optional(delay) : std::nullopt;

@@ -70,6 +70,8 @@ class LinkState {
   [[nodiscard]] std::uint64_t get_adjacency_id(LinkId link) const;
   // Whether either end reports that the link keeps failing.
   [[nodiscard]] bool is_link_unstable(LinkId link) const;
+  // Whether `link` carries bandwidth records, as of the last search.
+  [[nodiscard]] bool is_in_flooding_topology(LinkId link) const;
   // The one-way delay that is advertised in place of the declared one, if any. `link` must be configured.
   [[nodiscard]] std::optional<Duration> get_measured_delay(LinkId link) const;
 

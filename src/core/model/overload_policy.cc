@@ -12,6 +12,9 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
+// The other work runs for at least this long between two windows, so a series of failures cannot stop it.
+constexpr Duration kMinRepairWindowGap = milliseconds(50);
+
 // The thresholds of the states.
 constexpr Duration kBatchingLag = milliseconds(2);
 constexpr Duration kSaturationLag = 3 * kBatchingLag;
@@ -22,6 +25,9 @@ constexpr Duration kSustainedOverloadTime = seconds(10);
 constexpr Duration kRiseTime = milliseconds(250);
 // The batching itself lowers the lag, while the load may go on.
 constexpr Duration kDecayTime = seconds(2);
+
+// On a saturated machine, no router runs on time for this long.
+constexpr Duration kMaxLoadGap = seconds(1);
 
 // The delay rises steeply, since a short wait adds a wake-up.
 constexpr int kBatchingDelayPerLag = 32;
@@ -92,6 +98,21 @@ void OverloadPolicy::record_tick(TimePoint due_time, TimePoint now) {
   }
 }
 
+bool OverloadPolicy::open_repair_window(TimePoint now, Duration length) {
+  if (length <= Duration{} || now < repair_window_end_ + kMinRepairWindowGap) {
+    return false;
+  }
+  repair_window_end_ = now + std::min(length, kRepairWindow);
+  return true;
+}
+
+TimePoint OverloadPolicy::get_start_time(WorkClass work_class) const {
+  if (work_class <= WorkClass::kRestoration) {
+    return TimePoint::min();
+  }
+  return work_class == WorkClass::kPlanning && !is_admitted(work_class) ? kNever : repair_window_end_;
+}
+
 void OverloadPolicy::update_decisions() {
   if (overload_time_ >= kSustainedOverloadTime) {
     state_ = OverloadState::kSustained;
@@ -118,6 +139,13 @@ bool OverloadPolicy::is_admitted(WorkClass work_class) const {
   }
 }
 
+Duration OverloadPolicy::get_input_delay(TimePoint now) const {
+  return now < repair_window_end_ || now >= last_saturation_time_ + kMaxLoadGap
+             ? Duration{}
+             : std::clamp(kBatchingDelayPerLag * (average_lag_ - kSaturationLag), Duration{},
+                          batching_delay_);
+}
+
 bool OverloadPolicy::is_batching() const {
   return average_lag_ > kBatchingLag;
 }
@@ -136,7 +164,9 @@ LeaseGrace OverloadPolicy::get_lease_grace() const {
       kLeaseGracePerLostTime * lost_tick_time_;
   // On a machine that stays saturated, any router may stall for seconds after one long slice.
   return {.base = state_ == OverloadState::kSustained ? std::max(grace, timeout_grace_) : grace,
-          .max_renewal_grace = kRenewalGracePerTimeoutGrace * timeout_grace_};
+          .max_renewal_grace = last_sample_time_ < last_saturation_time_ + kMaxLoadGap
+                                   ? kRenewalGracePerTimeoutGrace * timeout_grace_
+                                   : Duration{}};
 }
 
 // The message may pass two routers that wake up late, and each router may hold it and its answer for a batch.

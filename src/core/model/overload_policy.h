@@ -5,12 +5,17 @@
 // often, and handles more in each run, like a network interface with adaptive interrupt moderation.
 #pragma once
 
+#include <algorithm>
+
 #include "core/model/units.h"
 #include "core/model/work_class.h"
 
 namespace pomona {
 
 struct RouterSettings;
+
+// How long the repairs of a failure have precedence over all other work. See journal/repair-precedence.md.
+inline constexpr Duration kRepairWindow = std::chrono::milliseconds(110);
 
 enum class OverloadState : std::uint8_t {
   kNormal,     // The machine has cores to spare.
@@ -34,6 +39,19 @@ class OverloadPolicy {
   // The same for a keepalive tick, whose lag delays the echoes on which the leases rest.
   void record_tick(TimePoint due_time, TimePoint now);
 
+  // A link with LSPs has failed, here or elsewhere, and its repairs have precedence for `length`, which is
+  // limited to kRepairWindow. Returns false if the last window is still open, or has only just ended.
+  bool open_repair_window(TimePoint now, Duration length);
+  // Deferrable output waits until `end_time`.
+  void set_batch_end(TimePoint end_time) { batch_end_ = end_time; }
+
+  // Until this time, the router starts no request, move or plan.
+  [[nodiscard]] TimePoint get_repair_window_end() const { return repair_window_end_; }
+  // When work of `work_class` may next start.
+  [[nodiscard]] TimePoint get_start_time(WorkClass work_class) const;
+  // Until this time, output that no repair waits for starts no frame and no storage write.
+  [[nodiscard]] TimePoint get_flush_time() const { return std::max(repair_window_end_, batch_end_); }
+
   [[nodiscard]] OverloadState get_state() const { return state_; }
   // Whether optional work of `work_class` may start. Only kMove and kPlanning are ever refused.
   [[nodiscard]] bool is_admitted(WorkClass work_class) const;
@@ -45,8 +63,11 @@ class OverloadPolicy {
   // Whether the overload is sustained, and a slice after `time` still found the machine saturated.
   [[nodiscard]] bool is_sustained_after(TimePoint time) const;
 
-  // How long inputs and payload may wait for others.
+  // How long deferrable output and timers may wait for others.
   [[nodiscard]] Duration get_batching_delay() const { return batching_delay_; }
+  // How long inputs may wait for others. It is 0 unless the router is saturated, since a sleeping host
+  // cannot tell a repair from the rest.
+  [[nodiscard]] Duration get_input_delay(TimePoint now) const;
   // What a timeout adds, since the peer probably shares the machine and a repetition would add to the load.
   // Records that every router must apply wait as long.
   [[nodiscard]] Duration get_timeout_grace() const { return timeout_grace_; }
@@ -63,6 +84,9 @@ class OverloadPolicy {
 
   Duration max_batching_delay_;
   Duration hold_time_{};
+
+  TimePoint repair_window_end_ = TimePoint::min();
+  TimePoint batch_end_ = TimePoint::min();
 
   Duration average_lag_{};
   Duration last_lag_{};

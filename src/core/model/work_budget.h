@@ -20,6 +20,12 @@ class WorkBudget {
   static const WorkUnits kSliceUnits;
 
   void begin_slice() { spent_units_ = 0; }
+  // Calls `run` with the budget of a whole slice, whatever this slice has spent before.
+  void run_first(const auto& run) {
+    const WorkUnits earlier_units = std::exchange(spent_units_, 0);
+    run();
+    spent_units_ += earlier_units;
+  }
   // Later charges count for `work_class`. Returns the previous class.
   WorkClass switch_class(WorkClass work_class) { return std::exchange(current_class_, work_class); }
   void charge(WorkUnits units) {

@@ -10,8 +10,8 @@
 namespace pomona {
 namespace {
 
-// Most repairs are over by then.
-constexpr Duration kWithdrawalDelay = std::chrono::microseconds(37'500);
+// Most repairs are over by then, and the record still floods ahead of the work that has waited for them.
+constexpr Duration kWithdrawalDelay = kRepairWindow - std::chrono::milliseconds(30);
 constexpr std::uint32_t kMaxRepairAttemptCount = 4;
 // A search looks near the failure first, which is faster and keeps more of the path.
 constexpr std::array kSearchWindows{BypassWindow{3, 3}, BypassWindow{}};

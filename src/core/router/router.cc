@@ -27,18 +27,15 @@ void Router::begin_slice(Instant now) {
 Output Router::finish_slice() {
   if (modules_->has_work) {
     modules_->scheduler.run_ready_tasks();
+  }
+  const bool is_flushing = modules_->context.overload.get_flush_time() <= modules_->context.now.monotonic;
+  if (modules_->has_work) {
     modules_->send_frames();
     modules_->forwarding.finish_slice();
-    modules_->plan_next_slice();
+    modules_->plan_next_slice(is_flushing);
     modules_->has_work = false;
   }
-  modules_->context.output.next_deadline = modules_->slice_times.next_deadline;
-  modules_->context.output.read_deadline = modules_->slice_times.read_deadline;
-  modules_->context.output.batching_end = modules_->slice_times.batching_end;
-  modules_->context.output.timeout_grace = modules_->context.overload.get_timeout_grace();
-  modules_->context.output.is_shedding_load = modules_->context.overload.is_shedding_load();
-  modules_->context.output.work_units = modules_->context.budget.get_spent_units();
-  return std::exchange(modules_->context.output, {});
+  return modules_->take_output(is_flushing);
 }
 
 void Router::handle_link_connected(LinkId link) {

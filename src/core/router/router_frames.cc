@@ -34,9 +34,9 @@ class ScratchFrame {
 
 bool is_keepalive(const wire::Frame& frame) {
   const wire::FloodingBatch& flooding = frame.flooding();
-  return !frame.has_signaling() && frame.failures().empty() && frame.datagrams().empty() &&
-         !frame.has_scarcity_reports() && !flooding.has_topology() && !flooding.has_bandwidth() &&
-         frame.fragment_case() == wire::Frame::FRAGMENT_NOT_SET;
+  return !frame.has_signaling() && flooding.repair_window_us() == 0 && frame.failures().empty() &&
+         frame.datagrams().empty() && !frame.has_scarcity_reports() && !flooding.has_topology() &&
+         !flooding.has_bandwidth() && frame.fragment_case() == wire::Frame::FRAGMENT_NOT_SET;
 }
 
 // Received signaling cannot wait for the budget, but it leaves less of the slice to the work that can.
@@ -100,6 +100,7 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
   } else if (is_up) {
     propagate_changes();  // A detour must know the failures that this frame reports.
     signaling.get_evidence().set_timing(link, link_state.get_timing(link));
+    repair_notices.handle_frame(link, *frame);
     restoration.get_notifier().handle_frame(*frame, link);
     if (frame->has_scarcity_reports() && reports.handle_reports(frame->scarcity_reports())) {
       head_end.handle_bandwidth_improved();
@@ -153,50 +154,48 @@ void Router::Modules::fill_ages(LinkId link, wire::Frame& frame, std::size_t max
 }
 
 TimePoint Router::Modules::get_payload_time(LinkId link) const {
-  if (signaling.has_messages_for(link) && link_state.get_send_budgets(link).signaling_bytes > 0) {
-    return context.now.monotonic;
+  TimePoint time = datagrams.get_send_time(link);
+  if (time != kNever && get_plan_budget(link_state.get_send_budgets(link), datagrams, link) <= 0) {
+    time = kNever;
   }
-  const TimePoint time = datagrams.get_send_time(link);
-  return time != kNever && get_plan_budget(link_state.get_send_budgets(link), datagrams, link) > 0 ? time
-                                                                                                   : kNever;
+  if (signaling.has_messages_for(link) && link_state.get_send_budgets(link).signaling_bytes > 0) {
+    time = std::min(time, signaling.has_urgent_messages_for(link) ? context.now.monotonic
+                                                                  : context.overload.get_flush_time());
+  }
+  return time;
 }
 
 void Router::Modules::send_frames() {
   context.budget.switch_class(WorkClass::kFlooding);  // Only records cost units to send.
-  // The next slice follows at once, and may add to the same frames.
-  const bool holds_payload = context.budget.is_exhausted() &&
-                             context.now.monotonic < last_flush_time + context.overload.get_batching_delay();
-  if (!holds_payload) {
-    last_flush_time = context.now.monotonic;
-  }
   for (const LinkLedger& link_ledger : ledger.get_links()) {
     const LinkId link = link_ledger.get_id();
-    const bool has_payload = get_payload_time(link) <= context.now.monotonic;
     const bool has_notifications = restoration.get_notifier().has_notifications_for(link) &&
                                    link_state.get_send_budgets(link).signaling_bytes > 0;
-    if (!has_payload && !has_notifications && !link_state.needs_frame(link)) {
-      continue;
+    if (has_notifications || get_payload_time(link) <= context.now.monotonic ||
+        link_state.needs_frame(link) || repair_notices.needs_frame(link)) {
+      send_frame(link, has_notifications);
     }
-    if (holds_payload && !has_notifications && !link_state.is_keepalive_due(link)) {
-      continue;
-    }
-    send_frame(link, has_payload, has_notifications);
   }
 }
 
-void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notifications) {
+void Router::Modules::send_frame(LinkId link, bool has_notifications) {
   ScratchFrame frame;
   const SendBudgets budgets = link_state.get_send_budgets(link);
-  const bool has_signaling = has_payload && budgets.signaling_bytes > 0 && signaling.has_messages_for(link);
+  // Signaling that is not due joins any frame, which also keeps the messages of one LSP in order.
+  const bool has_signaling = budgets.signaling_bytes > 0 && signaling.has_messages_for(link);
   const std::ptrdiff_t plan_bytes = get_plan_budget(budgets, datagrams, link);
-  const bool has_plans =
-      has_payload && plan_bytes > 0 && datagrams.get_send_time(link) <= context.now.monotonic;
-  // Ages in every frame cost far less than the early keepalives that they save.
-  if (link_state.is_keepalive_due(link) || context.overload.is_batching()) {
+  const bool has_plans = plan_bytes > 0 && datagrams.get_send_time(link) <= context.now.monotonic;
+  const bool has_payload = has_signaling || has_plans;
+  // Ages in every batch cost far less than the early keepalives that they save.
+  if (link_state.is_keepalive_due(link) ||
+      (context.overload.is_batching() && context.overload.get_flush_time() <= context.now.monotonic)) {
     fill_ages(link, *frame, budgets.age_bytes);
   }
-  const bool is_lease_only =
-      link_state.fill_frame(link, *frame, has_payload) && !has_payload && !has_notifications;
+  const bool is_lease_only = link_state.fill_frame(link, *frame, has_payload) && !has_payload &&
+                             !has_notifications && !repair_notices.needs_frame(link);
+  if (!is_lease_only) {
+    repair_notices.fill_frame(link, *frame);
+  }
   if (has_notifications) {
     restoration.get_notifier().fill_frame(link, *frame, budgets.signaling_bytes);
   }

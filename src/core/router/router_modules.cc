@@ -98,6 +98,9 @@ void Router::Modules::propagate_adjacency_changes() {
     if (change.is_up) {
       handle_adjacency_up(link);
     } else {
+      if (settings.restoration.repairs_segments() && !signaling.get_hops().list_labels(link).empty()) {
+        repair_notices.handle_failure();
+      }
       signaling.handle_adjacency_down(link);
       restoration.handle_adjacency_down(link, change.is_silent);
       datagrams.handle_adjacency_down(link);

@@ -11,6 +11,7 @@
 #include "core/restoration/restoration.h"
 #include "core/restoration/srlg_planning.h"
 #include "core/restoration/ted_transit_router.h"
+#include "core/router/repair_notices.h"
 #include "core/router/router.h"
 #include "core/router/scheduler.h"
 #include "core/tunnels/head_end.h"
@@ -47,8 +48,11 @@ struct Router::Modules {
   void run_congestion_control();
   void run_flooding();
   void flush_request_log();
+  [[nodiscard]] bool has_log_output() const;
   // Follows send_frames.
-  void plan_next_slice();
+  void plan_next_slice(bool is_flushing);
+  // Storage writes and the frames of replica sessions stay behind unless `is_flushing`.
+  [[nodiscard]] Output take_output(bool is_flushing);
 
   // In router_frames.cc.
   void preview_frame(LinkId link, std::string_view bytes, TimePoint now);
@@ -56,7 +60,7 @@ struct Router::Modules {
   void receive_ages(LinkId link, const wire::Frame& frame);
   void fill_ages(LinkId link, wire::Frame& frame, std::size_t max_bytes);
   void send_frames();
-  void send_frame(LinkId link, bool has_payload, bool has_notifications);
+  void send_frame(LinkId link, bool has_notifications);
   // When `link` next has signaling or datagrams to send.
   [[nodiscard]] TimePoint get_payload_time(LinkId link) const;
 
@@ -90,6 +94,7 @@ struct Router::Modules {
   ForwardingTable forwarding;
   RestartControl restart{
       {context, settings, ledger, link_state, signaling, log, head_end, congestion, forwarding}};
+  RepairNotices repair_notices{context, ledger, link_state};
 
   // The settings that wait until the request log has stored their replica set.
   std::optional<std::pair<RequestId, RouterSettings>> unsynced_reconfiguration;
@@ -101,7 +106,6 @@ struct Router::Modules {
   TaskScheduler::TaskIndex planning_task = 0;
   TaskScheduler::TaskIndex flooding_task = 0;
   SliceTimes slice_times{.next_deadline = context.now.monotonic};
-  TimePoint last_flush_time;  // When every link last sent its payload.
   bool has_adopted_log = false;
   TimePoint disk_fallback_time;  // When to signal the best known tunnels, if catch-up has not finished.
   // Of the states that catch-up has passed to `head_end` and to `drains`.

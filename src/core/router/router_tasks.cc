@@ -32,7 +32,7 @@ void Router::Modules::add_tasks() {
                       .run = [this] { run_liveness(); }});
   scheduler.add_task({.work_class = WorkClass::kRepair,
                       .get_deadline = [this] { return restoration.get_next_deadline(); },
-                      .run = [this] { restoration.run_due_work(); }});
+                      .run = [this] { context.budget.run_first([this] { restoration.run_due_work(); }); }});
   scheduler.add_task(
       {.work_class = WorkClass::kRequest,
        .trigger = TaskTrigger::kChange,
@@ -43,6 +43,7 @@ void Router::Modules::add_tasks() {
                       .get_deadline = [this] { return get_work_deadline(link_state.has_record_backlog()); },
                       .run = [this] { apply_record_backlog(); }});
   scheduler.add_task({.work_class = WorkClass::kFlooding,
+                      .is_deferrable = true,
                       .get_deadline = [this] { return ted.get_next_deadline(); },
                       .run = [this] { rebuild_search_index(); }});
   scheduler.add_task(
@@ -61,7 +62,7 @@ void Router::Modules::add_tasks() {
                       .get_deadline = [this] { return congestion.get_next_deadline(); },
                       .run = [this] { run_congestion_control(); }});
   planning_task = scheduler.add_task({.work_class = WorkClass::kPlanning,
-                                      .is_optional = true,
+                                      .is_deferrable = true,
                                       .get_deadline = [this] { return planning.get_next_deadline(); },
                                       .run = [this] { planning.run_due_work(); }});
   scheduler.add_task({.work_class = WorkClass::kRequest,
@@ -90,6 +91,7 @@ void Router::Modules::run_liveness() {
   EvidenceTable& evidence = signaling.get_evidence();
   if (link_state.run_keepalive_timer(/*may_advance=*/evidence.get_tick_time() <= context.now.monotonic)) {
     evidence.update_change_time(context.now.monotonic + settings.timers.keepalive_interval);
+    context.overload.set_batch_end(context.now.monotonic);  // The batch shares the wake-up of the tick.
     scheduler.wake_task(flooding_task);
     scheduler.wake_task(planning_task);
   }
@@ -153,17 +155,41 @@ void Router::Modules::flush_request_log() {
   log.flush();
 }
 
-void Router::Modules::plan_next_slice() {
-  TimePoint payload_time = kNever;
+bool Router::Modules::has_log_output() const {
+  const Output& output = context.output;
+  return !output.storage_writes.empty() || !output.session_frames.empty() || !output.session_closes.empty();
+}
+
+Output Router::Modules::take_output(bool is_flushing) {
+  Output output = std::exchange(context.output, {});
+  if (!is_flushing) {
+    output.storage_writes.swap(context.output.storage_writes);
+    output.session_frames.swap(context.output.session_frames);
+    output.session_closes.swap(context.output.session_closes);
+  }
+  output.next_deadline = slice_times.next_deadline;
+  output.read_deadline = slice_times.read_deadline;
+  output.batching_end = slice_times.batching_end;
+  output.timeout_grace = context.overload.get_timeout_grace();
+  output.is_shedding_load = context.overload.is_shedding_load();
+  output.work_units = context.budget.get_spent_units();
+  return output;
+}
+
+void Router::Modules::plan_next_slice(bool is_flushing) {
+  const Duration batching_delay = std::min(context.overload.get_batching_delay(),
+                                           log.is_starting() ? kMaxStartingBatchingDelay : Duration::max());
+  if (is_flushing) {
+    context.overload.set_batch_end(context.now.monotonic + batching_delay);
+  }
+  TimePoint output_time = !is_flushing && has_log_output() ? context.overload.get_flush_time() : kNever;
   for (const LinkLedger& link : ledger.get_links()) {
-    payload_time = std::min(payload_time, get_payload_time(link.get_id()));
+    output_time = std::min(output_time, get_payload_time(link.get_id()));
     if (link_state.is_keepalive_due(link.get_id())) {
       signaling.get_evidence().record_postponement(link.get_id(), context.now.monotonic);
     }
   }
-  const Duration batching_delay = context.overload.get_batching_delay();
-  slice_times = scheduler.plan_next_slice(
-      payload_time, log.is_starting() ? std::min(batching_delay, kMaxStartingBatchingDelay) : batching_delay);
+  slice_times = scheduler.plan_next_slice(output_time, batching_delay);
 }
 
 }  // namespace pomona

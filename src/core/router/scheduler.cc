@@ -20,6 +20,7 @@ enum class Batching : std::uint8_t {
 Batching get_batching(WorkClass work_class) {
   switch (work_class) {
     case WorkClass::kLiveness:
+    case WorkClass::kRepair:
       return Batching::kEndsBatch;
     case WorkClass::kFlooding:
       return Batching::kHalvesBatch;
@@ -51,7 +52,7 @@ void TaskScheduler::run_ready_tasks() {
   const TimePoint now = context_.now.monotonic;
   for (TaskIndex index = 0; index < tasks_.size(); ++index) {
     const Task& task = tasks_[index];
-    if (!is_admitted(task)) {
+    if (now < get_start_time(task)) {
       continue;
     }
     const bool may_have_changed = phase_ != Phase::kQuiet;
@@ -73,32 +74,32 @@ void TaskScheduler::run_ready_tasks() {
   }
 }
 
-SliceTimes TaskScheduler::plan_next_slice(TimePoint payload_time, Duration batching_delay) {
+SliceTimes TaskScheduler::plan_next_slice(TimePoint output_time, Duration batching_delay) {
   const TimePoint now = context_.now.monotonic;
-  SliceTimes times{.next_deadline = payload_time,
-                   .read_deadline = kNever,
-                   .batching_end = payload_time <= now ? now : now + batching_delay};
+  SliceTimes times{.next_deadline = output_time, .read_deadline = kNever};
+  TimePoint batch_end = std::clamp(output_time, now, now + batching_delay);
   for (TaskIndex index = 0; index < tasks_.size(); ++index) {
     const Task& task = tasks_[index];
     if (phase_ != Phase::kQuiet || run_mask_.test(index)) {
       deadlines_[index] = task.get_deadline();
     }
-    const TimePoint deadline = is_admitted(task) ? deadlines_[index] : kNever;
+    const TimePoint deadline = std::max(deadlines_[index], get_start_time(task));
     times.next_deadline = std::min(times.next_deadline, deadline);
-    times.batching_end = std::min(
-        times.batching_end, get_batching_limit(get_batching(task.work_class), deadline, now, batching_delay));
+    batch_end =
+        std::min(batch_end, get_batching_limit(get_batching(task.work_class), deadline, now, batching_delay));
     if (task.work_class == WorkClass::kLiveness) {
       times.read_deadline = std::min(times.read_deadline, deadline);
     }
   }
-  times.next_deadline = std::max(times.next_deadline, times.batching_end);
+  times.next_deadline = std::max(times.next_deadline, batch_end);
+  times.batching_end = std::min(batch_end, now + context_.overload.get_input_delay(now));
   run_mask_.reset();
   phase_ = phase_ == Phase::kChanged ? Phase::kSettling : Phase::kQuiet;
   return times;
 }
 
-bool TaskScheduler::is_admitted(const Task& task) const {
-  return !task.is_optional || context_.overload.is_admitted(task.work_class);
+TimePoint TaskScheduler::get_start_time(const Task& task) const {
+  return task.is_deferrable ? context_.overload.get_start_time(task.work_class) : TimePoint::min();
 }
 
 }  // namespace pomona

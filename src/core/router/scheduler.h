@@ -22,7 +22,7 @@ enum class TaskTrigger : std::uint8_t {
 struct Task {
   WorkClass work_class{};
   TaskTrigger trigger = TaskTrigger::kDeadlineOnly;
-  bool is_optional = false;  // It waits while the overload policy does not admit its class.
+  bool is_deferrable = false;  // It waits for the start time that the overload policy gives its class.
   std::function<TimePoint()> get_deadline;
   std::function<void()> run;
 };
@@ -49,9 +49,9 @@ class TaskScheduler {
 
   // Runs each ready task once, and counts its charges for its class.
   void run_ready_tasks();
-  // Ends the slice. Frames wait to be sent from `payload_time`, and inputs and timers may wait for each other
-  // for `batching_delay`.
-  SliceTimes plan_next_slice(TimePoint payload_time, Duration batching_delay);
+  // Ends the slice. Output waits to be sent from `output_time`. The timers that no repair waits for may wait
+  // for each other for `batching_delay`.
+  SliceTimes plan_next_slice(TimePoint output_time, Duration batching_delay);
 
  private:
   static constexpr std::size_t kMaxTaskCount = 32;
@@ -62,7 +62,7 @@ class TaskScheduler {
     kSettling,  // In the previous slice, in which a task may have passed work to an earlier one.
   };
 
-  [[nodiscard]] bool is_admitted(const Task& task) const;
+  [[nodiscard]] TimePoint get_start_time(const Task& task) const;
 
   Context& context_;
   std::vector<Task> tasks_;

@@ -21,6 +21,7 @@ class HopLifecycle {
   [[nodiscard]] bool has_adjacency(LinkId link) const { return outboxes_.contains(link); }
   // Requires an adjacency on `link`.
   [[nodiscard]] LinkOutbox& get_outbox(LinkId link) { return outboxes_.at(link); }
+  [[nodiscard]] const LinkOutbox& get_outbox(LinkId link) const { return outboxes_.at(link); }
   [[nodiscard]] bool has_messages_for(LinkId link) const;
 
   // Sends `message` on `in_link`, or to the own head-end if that is kNoLink.

@@ -150,6 +150,7 @@ std::size_t LinkOutbox::fill_batch(HopTable& hops, EvidenceTable& evidence, Time
       [&](const NoticeMessage& notice) { return encode_and_measure(notice, batch.add_notices()); },
       [&](const ProbeMessage& probe) { return encode_and_measure(probe, batch.add_probes()); }};
   std::apply([&](auto&... queues) { (filler.drain(queues, encode), ...); }, queues_);
+  is_urgent_ &= !empty();
   return filler.get_message_count();
 }
 

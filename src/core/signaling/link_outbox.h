@@ -16,6 +16,7 @@ namespace pomona {
 
 struct QueuedPath {
   LspId lsp;
+  bool is_restoration = false;
 };
 
 struct QueuedRepairResv {
@@ -28,10 +29,14 @@ class LinkOutbox {
 
   template <typename Message>
   void add(Message message) {
+    is_urgent_ |= is_urgent_message(message);
     std::get<std::vector<Message>>(queues_).push_back(std::move(message));
   }
 
   [[nodiscard]] bool empty() const;
+  // Whether a message has been added, since the outbox was last empty, that a repair, a restoration, a
+  // preemption or the evidence may wait for. The other messages may wait for a frame.
+  [[nodiscard]] bool is_urgent() const { return is_urgent_; }
 
   // Moves messages into `batch`, releases first, until they reach `max_bytes`. Returns their number.
   std::size_t fill_batch(HopTable& hops, EvidenceTable& evidence, TimePoint now, wire::SignalingBatch& batch,
@@ -48,6 +53,16 @@ class LinkOutbox {
     TimePoint deadline;
   };
 
+  template <typename Message>
+  static bool is_urgent_message(const Message& message) {
+    if constexpr (std::is_same_v<Message, QueuedPath> || std::is_same_v<Message, ResvMessage>) {
+      return message.is_restoration;
+    } else {
+      return !std::is_same_v<Message, RouteUpdateMessage> && !std::is_same_v<Message, ProbeMessage> &&
+             !std::is_same_v<Message, VictimListMessage>;
+    }
+  }
+
   // Adds about `max_bytes` of the victims that precede `path`. Returns the bytes, or 0 if `path` is next.
   std::size_t add_claim_list(const PathMessage& path, TimePoint now, wire::SignalingBatch& batch,
                              std::size_t max_bytes);
@@ -58,6 +73,7 @@ class LinkOutbox {
          RouteUpdateMessage, LimitUpdateMessage, QueuedPath, NoticeMessage, ProbeMessage, VictimListMessage>
       queues_;
   ClaimListProgress claim_list_;
+  bool is_urgent_ = false;
 };
 
 }  // namespace pomona

@@ -192,6 +192,7 @@ void encode_message(const PathMessage& message, wire::Path& encoded) {
   encoded.set_may_wait(message.may_wait);
   encoded.set_carries_packets(message.carries_packets);
   encoded.set_awaits_forwarder(message.awaits_forwarder);
+  encoded.set_is_restoration(message.is_restoration);
   encode_ids(std::span(message.victims).first(std::min(message.victims.size(), kMaxPathVictimCount)),
              *encoded.mutable_victims());
   encoded.set_refuses_drained(message.refuses_drained);
@@ -216,6 +217,7 @@ PathMessage decode_message(const wire::Path& encoded) {
           .may_wait = encoded.may_wait(),
           .carries_packets = encoded.carries_packets(),
           .awaits_forwarder = encoded.awaits_forwarder(),
+          .is_restoration = encoded.is_restoration(),
           .hop_index = encoded.hop_index() + 1,
           .detour_budget = encoded.detour_budget(),
           .detour_count = encoded.detour_count(),

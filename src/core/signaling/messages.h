@@ -37,6 +37,7 @@ struct PathMessage {
   bool may_wait = false;          // See ContentionTable.
   bool carries_packets = false;   // Its head-end may have a switch. See LabelAllocator.
   bool awaits_forwarder = false;  // A hop with a forwarder holds the Resv until its entry is programmed.
+  bool is_restoration = false;    // See LinkOutbox::is_urgent.
   std::uint32_t hop_index = 0;    // Of the link in `explicit_route` that the holder of this message sends on.
   std::uint32_t detour_budget = 0;
   std::uint32_t detour_count = 0;
@@ -67,6 +68,7 @@ struct ResvMessage {
   std::uint32_t victim_count = 0;
   std::uint32_t age_ms = 0;
   AgeLimit age_limit;
+  bool is_restoration = false;  // Each hop takes it from its Path.
 };
 
 struct PathErrMessage {

@@ -166,7 +166,7 @@ void Signaling::handle_path(PathMessage path, LinkId in_link) {
     return;
   }
   contention_.add_unconfirmed(out_link, path);
-  lifecycle_.get_outbox(out_link).add(QueuedPath{path.lsp});
+  lifecycle_.get_outbox(out_link).add(QueuedPath{path.lsp, path.is_restoration});
   downstream::PathQueued state{
       {{out_link}, *admission == Admission::kClaimed ? record_claim(path) : nullptr}};
   hops_.insert(std::move(path), make_upstream(in_link), std::move(state));
@@ -288,6 +288,7 @@ void Signaling::pass_resv(Hop& hop, ResvMessage resv) {
   }
   hop.path.victims = std::vector<TunnelId>();
   resv.label = hop.in_label;
+  resv.is_restoration = hop.path.is_restoration;
   if (hop.has_state<upstream::HeadEnd>() && !evidence_.start_watching(hop.in_label, context_.now.monotonic)) {
     lifecycle_.send_to_head_end(EvidenceMessage{hop.path.lsp, false});
   }

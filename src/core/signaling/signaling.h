@@ -76,6 +76,10 @@ class Signaling {
   void handle_batch(LinkId link, const wire::SignalingBatch& batch);
 
   [[nodiscard]] bool has_messages_for(LinkId link) const { return lifecycle_.has_messages_for(link); }
+  // Requires an adjacency on `link`. See LinkOutbox::is_urgent.
+  [[nodiscard]] bool has_urgent_messages_for(LinkId link) const {
+    return lifecycle_.get_outbox(link).is_urgent();
+  }
   void fill_batch(LinkId link, wire::SignalingBatch& batch, std::size_t max_bytes);
 
   // Tells the head-end of each LSP whose evidence has expired or returned.

@@ -95,6 +95,9 @@ void MoveScheduler::finish_move(SetupResult result) {
 }
 
 void MoveScheduler::run_due_work() {
+  if (get_now() < context_.overload.get_start_time(WorkClass::kMove)) {
+    return;
+  }
   backlog_since_ =
       !reviews_.due.empty() || setups_.has_queued_setups() ? std::min(backlog_since_, get_now()) : kNever;
   drain_mover_.run_due_work();
@@ -110,9 +113,10 @@ void MoveScheduler::run_due_work() {
 }
 
 TimePoint MoveScheduler::get_next_deadline() const {
-  return std::min({reviews_.due.empty() ? kNever : get_now(),
-                   reviews_.deferred.empty() ? kNever : reviews_.deferred.begin()->first,
-                   drain_mover_.get_next_deadline(), reoptimizer_.get_next_deadline()});
+  return std::max(context_.overload.get_start_time(WorkClass::kMove),
+                  std::min({reviews_.due.empty() ? kNever : get_now(),
+                            reviews_.deferred.empty() ? kNever : reviews_.deferred.begin()->first,
+                            drain_mover_.get_next_deadline(), reoptimizer_.get_next_deadline()}));
 }
 
 void MoveScheduler::review_tunnel(Tunnel& tunnel) {

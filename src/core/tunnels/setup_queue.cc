@@ -180,9 +180,12 @@ SetupQueue::Key SetupQueue::select_next_setup() const {
 // A lone link failure may be the first sign of a cut conduit. A search waits a moment for the others, because
 // a path through the same conduit costs a round trip.
 TimePoint SetupQueue::get_search_time() const {
-  return !can_serve_queued() && retries_.empty()
-             ? kNever
-             : std::max(get_now(), ted_.get_diagnosis().evidence_deadline);
+  if (!can_serve_queued() && retries_.empty()) {
+    return kNever;
+  }
+  const WorkClass work_class = retries_.empty() ? queued_.begin()->work_class : WorkClass::kRestoration;
+  return std::max(
+      {get_now(), ted_.get_diagnosis().evidence_deadline, context_.overload.get_start_time(work_class)});
 }
 
 // Checks at most kMaxWakeCountPerStep setups. The others are checked when their query timers expire.

@@ -87,6 +87,7 @@ PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedP
       // alternative.
       .may_wait = setup.is_request() || setup.was_blocked || failure_count > kMaxImmediateRetries,
       .awaits_forwarder = setup.is_request() || setup.is_move(),
+      .is_restoration = setup.is_restoration(),
       .detour_budget = path.detour_budget,
       .explicit_route = setup.lsp->route,
       .constraints = setup.demand->constraints};

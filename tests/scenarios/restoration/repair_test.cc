@@ -1,6 +1,7 @@
 // Segment repair, and the races that fast reroute is known for. The fixture also checks that nothing leaks.
 #include <fmt/core.h>
 
+#include "core/model/overload_policy.h"
 #include "scenario.h"
 
 namespace pomona {
@@ -78,7 +79,7 @@ class SlowRepair : public Scenario {
 TEST_F(SlowRepair, OutlastsAChangeOfAnotherLink) {
   cut_link("bc");
   const UnixTime cut_time = get_simulator().get_time();
-  run_for(45ms);
+  run_for(88ms);  // The record of the failure has arrived.
 
   ASSERT_EQ(get_outcome(reconfigure_link("ez", [](LinkSettings& link) { link.metric = 11; })), "ok");
   run_for(1s);
@@ -86,7 +87,7 @@ TEST_F(SlowRepair, OutlastsAChangeOfAnotherLink) {
   EXPECT_THAT(get_path("a/t"), ElementsAre("ab", "bx", "xc", "cd"));
   EXPECT_EQ(get_down_count("a/t"), 0);
   ASSERT_EQ(list_down_entries().size(), 1);
-  EXPECT_LT(list_down_entries().front().time, cut_time + 45ms);
+  EXPECT_LT(list_down_entries().front().time, cut_time + 88ms);
   ASSERT_EQ(get_outcome(reconfigure_link("ez", [](LinkSettings& link) { link.metric = 10; })), "ok");
 }
 
@@ -292,8 +293,10 @@ TEST_F(Repair, DeliversAPreemptionNoticeThatTheFailureHasLost) {
     run_for(Timers{}.bandwidth_pacing_interval * 3 / 2 + gap);  // Only then does a request preempt.
     cut_link("cd");
     run_for(50ms);
-    EXPECT_TRUE(reply->has_value()) << gap.count();
     EXPECT_FALSE(get_tunnel("a/t").is_up) << gap.count();
+    EXPECT_EQ(get_link("ef").reservations.at(0).tunnel.name, "preemptor") << gap.count();
+    run_for(kRepairWindow - 40ms);  // The request is saved once the window has ended.
+    EXPECT_TRUE(reply->has_value()) << gap.count();
     TearDown();
   }
 }

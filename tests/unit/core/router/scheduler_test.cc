@@ -22,7 +22,7 @@ class SchedulerTest : public testing::Test {
 
   // A run appends `name` to the slice's log, charges 5 units and clears the deadline.
   FakeModule& add_module(char name, WorkClass work_class, TaskTrigger trigger = TaskTrigger::kDeadlineOnly,
-                         bool is_optional = false) {
+                         bool is_deferrable = false) {
     FakeModule& module = modules.emplace_back();
     const auto get_deadline = [&module] {
       ++module.query_count;
@@ -34,7 +34,7 @@ class SchedulerTest : public testing::Test {
       module.deadline = kNever;
       module.on_run();
     };
-    module.index = scheduler.add_task({work_class, trigger, is_optional, get_deadline, run});
+    module.index = scheduler.add_task({work_class, trigger, is_deferrable, get_deadline, run});
     return module;
   }
 
@@ -127,7 +127,7 @@ TEST_F(SchedulerTest, CountsChargesByClass) {
 }
 
 TEST_F(SchedulerTest, OptionalTaskWaitsForTheEndOfAnOverload) {
-  add_module('o', WorkClass::kPlanning, TaskTrigger::kDeadlineOnly, /*is_optional=*/true).deadline = now;
+  add_module('o', WorkClass::kPlanning, TaskTrigger::kDeadlineOnly, /*is_deferrable=*/true).deadline = now;
   add_module('m', WorkClass::kMove).deadline = now;
   const auto record_lag = [&](Duration lag, int slice_count) {
     for (int count = 0; count < slice_count; ++count) {
@@ -156,9 +156,9 @@ TEST_F(SchedulerTest, EachClassMeetsTheBatchingInItsOwnWay) {
   flooding.deadline = now;
   EXPECT_EQ(plan_batch().next_deadline, now + 50ms);
   liveness.deadline = now + 30ms;
-  EXPECT_EQ(plan_batch().batching_end, now + 30ms);
+  EXPECT_EQ(plan_batch().next_deadline, now + 30ms);
   request.deadline = now;
-  EXPECT_EQ(plan_batch().batching_end, now);
+  EXPECT_EQ(plan_batch().next_deadline, now);
   EXPECT_EQ(plan_batch().read_deadline, now + 30ms);
 }
 

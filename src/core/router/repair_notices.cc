@@ -1,0 +1,49 @@
+#include "core/router/repair_notices.h"
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+// Each link shortens the window by at least this, so no notice circles forever.
+constexpr Duration kMinTransitTime = std::chrono::microseconds(500);
+
+}  // namespace
+
+void RepairNotices::handle_frame(LinkId link, const wire::Frame& frame) {
+  if (frame.flooding().repair_window_us() == 0) {
+    return;
+  }
+  const LinkTiming timing = link_state_.get_timing(link);
+  const Duration transit_time = timing.round_trip / 2 + (context_.now.monotonic - timing.received_at);
+  open_window(Duration(frame.flooding().repair_window_us()) - std::max(transit_time, kMinTransitTime));
+  std::erase(unnotified_links_, link);
+}
+
+bool RepairNotices::needs_frame(LinkId link) const {
+  return get_remaining_time() > Duration{} && std::ranges::count(unnotified_links_, link) > 0 &&
+         link_state_.is_in_flooding_topology(link) && link_state_.get_send_budgets(link).signaling_bytes > 0;
+}
+
+void RepairNotices::fill_frame(LinkId link, wire::Frame& frame) {
+  if (const Duration time = get_remaining_time();
+      time > Duration{} && std::erase(unnotified_links_, link) > 0) {
+    frame.mutable_flooding()->set_repair_window_us(static_cast<std::uint32_t>(time.count()));
+  }
+}
+
+void RepairNotices::open_window(Duration length) {
+  if (context_.overload.open_repair_window(context_.now.monotonic, length)) {
+    unnotified_links_.clear();
+    for (const LinkLedger& link : ledger_.get_links()) {
+      unnotified_links_.push_back(link.get_id());
+    }
+  }
+}
+
+Duration RepairNotices::get_remaining_time() const {
+  const TimePoint now = context_.now.monotonic;
+  return std::max(context_.overload.get_repair_window_end(), now) - now;
+}
+
+}  // namespace pomona

@@ -1,0 +1,36 @@
+// Tells other routers that repairs have precedence, since they may share cores and links with the repairs.
+//
+// A notice holds only the remaining time. It starts a frame on the links of the flooding topology, and joins
+// the next frame on the others, so the repairs themselves carry it around a broken tree. It is a hint: a lost
+// notice costs only time. See journal/repair-precedence.md.
+#pragma once
+
+#include "core/ledger/ledger.h"
+#include "core/link_state/link_state.h"
+
+namespace pomona {
+
+class RepairNotices {
+ public:
+  RepairNotices(Context& context, const Ledger& ledger, const LinkState& link_state)
+      : context_(context), ledger_(ledger), link_state_(link_state) {}
+
+  // An own link has failed.
+  void handle_failure() { open_window(kRepairWindow); }
+  // Requires an adjacency on `link`.
+  void handle_frame(LinkId link, const wire::Frame& frame);
+
+  [[nodiscard]] bool needs_frame(LinkId link) const;
+  void fill_frame(LinkId link, wire::Frame& frame);
+
+ private:
+  void open_window(Duration length);
+  [[nodiscard]] Duration get_remaining_time() const;
+
+  Context& context_;
+  const Ledger& ledger_;
+  const LinkState& link_state_;
+  std::vector<LinkId> unnotified_links_;  // No notice of the last window has crossed them.
+};
+
+}  // namespace pomona
