@@ -8,8 +8,6 @@
 namespace pomona {
 namespace {
 
-using NodeList = absl::InlinedVector<NodeIndex, 24>;
-
 NodeList list_nodes(const Graph& graph, std::span<const EdgeIndex> path) {
   NodeList nodes{graph.get_edge(path.front()).from};
   for (const EdgeIndex edge : path) {
@@ -18,8 +16,41 @@ NodeList list_nodes(const Graph& graph, std::span<const EdgeIndex> path) {
   return nodes;
 }
 
-// Cuts `found` from its last router on the prefix to its first one on the suffix.
-Bypass trim_to_bypass(const Graph& graph, const NodeList& nodes, LostRange lost,
+std::optional<Bypass> search_bypass(PathFinder& finder, const BandwidthView& view, PathQuery query,
+                                    std::span<const EdgeIndex> path, const NodeList& nodes, LostRange lost,
+                                    BypassWindow window) {
+  const Graph& graph = view.get_graph();
+  const std::size_t source_index = lost.begin - std::min(lost.begin, window.upstream_edge_count);
+  const std::size_t destination_index =
+      std::min<std::size_t>(lost.end + window.downstream_edge_count, path.size());
+  absl::InlinedVector<Credit, 24> credits;
+  for (const EdgeIndex edge : path.subspan(source_index, destination_index - source_index)) {
+    credits.push_back({edge, query.bandwidth_mbps});
+  }
+  // A lost edge is no bypass, even where only its neighbors show that it is lost.
+  absl::InlinedVector<EdgeIndex, 48> excluded_edges(query.excluded_edges.begin(), query.excluded_edges.end());
+  excluded_edges.insert(excluded_edges.end(), path.begin() + lost.begin, path.begin() + lost.end);
+  query.source = nodes[source_index];
+  query.destination = nodes[destination_index];
+  query.credits = credits;
+  query.excluded_edges = excluded_edges;
+  query.excluded_nodes = std::span(nodes).subspan(lost.begin + 1, lost.end - lost.begin - 1);
+  query.honors_avoided = true;
+  // A wider window may avoid the drain or the congestion.
+  const bool is_widest = source_index == 0 && destination_index == path.size();
+  query.allows_drained = is_widest;
+  const std::optional<Path> found = finder.find_path(view, query);
+  if (!found || found->edges.empty() || (found->is_congested && !is_widest)) {
+    return std::nullopt;
+  }
+  Bypass bypass = trim_to_bypass(graph, nodes, lost.begin, found->edges);
+  return meets_constraints(view, query.constraints, bypass.apply(path)) ? std::optional(std::move(bypass))
+                                                                        : std::nullopt;
+}
+
+}  // namespace
+
+Bypass trim_to_bypass(const Graph& graph, const NodeList& nodes, std::uint32_t prefix_size,
                       std::span<const EdgeIndex> found) {
   const auto find_index = [&](NodeIndex node) {
     return static_cast<std::uint32_t>(std::ranges::find(nodes, node) - nodes.begin());
@@ -28,7 +59,7 @@ Bypass trim_to_bypass(const Graph& graph, const NodeList& nodes, LostRange lost,
   for (const EdgeIndex edge : found) {
     bypass.edges.push_back(edge);
     const std::uint32_t index = find_index(graph.get_edge(edge).to);
-    if (index <= lost.begin) {
+    if (index <= prefix_size) {
       bypass = {.branch_index = index};
     } else if (index < nodes.size()) {
       bypass.merge_index = index;
@@ -37,8 +68,6 @@ Bypass trim_to_bypass(const Graph& graph, const NodeList& nodes, LostRange lost,
   }
   return bypass;
 }
-
-}  // namespace
 
 EdgeList Bypass::apply(std::span<const EdgeIndex> path) const {
   EdgeList result(path.begin(), path.begin() + branch_index);
@@ -89,34 +118,12 @@ RoutePenalties assess_penalties(const BandwidthView& view, std::span<const EdgeI
 
 std::optional<Bypass> find_bypass(PathFinder& finder, const BandwidthView& view, PathQuery query,
                                   std::span<const EdgeIndex> path, LostRange lost, BypassWindow window) {
-  const Graph& graph = view.get_graph();
-  const NodeList nodes = list_nodes(graph, path);
-  const std::size_t source_index = lost.begin - std::min(lost.begin, window.upstream_edge_count);
-  const std::size_t destination_index =
-      std::min<std::size_t>(lost.end + window.downstream_edge_count, path.size());
-  absl::InlinedVector<Credit, 24> credits;
-  for (const EdgeIndex edge : path.subspan(source_index, destination_index - source_index)) {
-    credits.push_back({edge, query.bandwidth_mbps});
-  }
-  // A lost edge is no bypass, even where only its neighbors show that it is lost.
-  absl::InlinedVector<EdgeIndex, 48> excluded_edges(query.excluded_edges.begin(), query.excluded_edges.end());
-  excluded_edges.insert(excluded_edges.end(), path.begin() + lost.begin, path.begin() + lost.end);
-  query.source = nodes[source_index];
-  query.destination = nodes[destination_index];
-  query.credits = credits;
-  query.excluded_edges = excluded_edges;
-  query.excluded_nodes = std::span(nodes).subspan(lost.begin + 1, lost.end - lost.begin - 1);
-  query.honors_avoided = true;
-  // A wider window may avoid the drain or the congestion.
-  const bool is_widest = source_index == 0 && destination_index == path.size();
-  query.allows_drained = is_widest;
-  const std::optional<Path> found = finder.find_path(view, query);
-  if (!found || found->edges.empty() || (found->is_congested && !is_widest)) {
-    return std::nullopt;
-  }
-  Bypass bypass = trim_to_bypass(graph, nodes, lost, found->edges);
-  return meets_constraints(view, query.constraints, bypass.apply(path)) ? std::optional(std::move(bypass))
-                                                                        : std::nullopt;
+  return search_bypass(finder, view, query, path, list_nodes(view.get_graph(), path), lost, window);
+}
+
+std::optional<Bypass> find_bypass(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+                                  const BrokenPath& path) {
+  return search_bypass(finder, view, query, path.edges, path.nodes, {path.gap_index, path.gap_index + 1}, {});
 }
 
 }  // namespace pomona

@@ -15,6 +15,19 @@ struct Bypass {
   [[nodiscard]] EdgeList apply(std::span<const EdgeIndex> path) const;
 };
 
+using NodeList = absl::InlinedVector<NodeIndex, 24>;
+
+// A prefix and a suffix that need a bypass between them.
+struct BrokenPath {
+  EdgeList edges;  // kNoEdge at `gap_index`.
+  NodeList nodes;  // One more than `edges`.
+  std::uint32_t gap_index = 0;
+};
+
+// Cuts `found` from its last router among `nodes` up to `prefix_size`, to its first one after those.
+Bypass trim_to_bypass(const Graph& graph, const NodeList& nodes, std::uint32_t prefix_size,
+                      std::span<const EdgeIndex> found);
+
 // The edges of a path from the first lost one up to the last.
 struct LostRange {
   std::uint32_t begin = 0;
@@ -48,5 +61,7 @@ struct BypassWindow {
 // `query` gives the bandwidth, the constraints of the whole path and the exclusions. `lost` is not empty.
 std::optional<Bypass> find_bypass(PathFinder& finder, const BandwidthView& view, PathQuery query,
                                   std::span<const EdgeIndex> path, LostRange lost, BypassWindow window);
+std::optional<Bypass> find_bypass(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+                                  const BrokenPath& path);
 
 }  // namespace pomona

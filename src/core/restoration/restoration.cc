@@ -12,9 +12,6 @@ namespace {
 
 // Most repairs are over by then, and the record still floods ahead of the work that has waited for them.
 constexpr Duration kWithdrawalDelay = kRepairWindow - std::chrono::milliseconds(30);
-constexpr std::uint32_t kMaxRepairAttemptCount = 4;
-// A search looks near the failure first, which is faster and keeps more of the path.
-constexpr std::array kSearchWindows{BypassWindow{3, 3}, BypassWindow{}};
 constexpr WorkUnits kPlannedRepairUnits = 2;
 
 LinkId get_lost_link(const Hop& hop) {
@@ -22,11 +19,6 @@ LinkId get_lost_link(const Hop& hop) {
   POMONA_CHECK(detached != nullptr && hop.path.hop_index > 0, "hop {} of {}/{} needs no bypass",
                hop.path.hop_index, hop.path.name.head_end, hop.path.name.name);
   return detached->lost_link;
-}
-
-// Returns the index of the link that has failed, in the route that `hop` had before its first bypass.
-std::uint32_t get_lost_index(const Hop& hop) {
-  return hop.find_merge() != nullptr ? hop.find_merge()->lost_index : hop.path.hop_index - 1;
 }
 
 }  // namespace
@@ -39,7 +31,8 @@ Restoration::Restoration(Context& context, const RouterSettings& settings, TeDat
       signaling_(signaling),
       repair_(signaling.get_segment_repair()),
       plans_(plans),
-      notifier_(ted) {
+      notifier_(ted),
+      router_(context, settings, ted, signaling) {
   datagrams.add_handler(wire::DatagramPayload::kAbandoned, [this](const auto& payload, auto&& /*bytes*/) {
     for (const wire::AbandonedLsps::Lsp& lsp : payload.abandoned().lsps()) {
       repair_.handle_abandoned_lsp(decode_lsp(lsp), decode_planned_route(lsp));
@@ -67,7 +60,7 @@ Duration Restoration::get_withdrawal_delay() const {
 void Restoration::run_due_work() {
   repair_.run_due_work();
   take_detached_hops();
-  if (!detached_hops_.empty() || !unplanned_hops_.empty()) {
+  if (!detached_hops_.empty() || router_.has_queued_hops()) {
     repair_detached_hops();
     signaling_.resume_waiting_hops();
     take_detached_hops();
@@ -75,7 +68,7 @@ void Restoration::run_due_work() {
 }
 
 TimePoint Restoration::get_next_deadline() const {
-  if (!unplanned_hops_.empty()) {
+  if (router_.has_queued_hops()) {
     return context_.now.monotonic;
   }
   return std::min(repair_.get_next_deadline(), detached_hops_.empty() ? kNever : get_diagnosis_deadline());
@@ -88,17 +81,18 @@ TimePoint Restoration::get_diagnosis_deadline() const {
 void Restoration::fill_status(StatusView& status) const {
   status.has_pending_work |= get_next_deadline() != kNever;
   status.counters["repairs_planned"] = planned_repair_count_;
-  status.counters["repairs_searched"] = searched_repair_count_;
-  status.counters["repairs_abandoned"] = abandoned_count_;
+  router_.fill_status(status);
 }
 
 void Restoration::take_detached_hops() {
   const bool was_waiting = !detached_hops_.empty();
   for (const DetachedHop& detached : repair_.take_detached_hops()) {
-    if (detached.refusal) {
-      learn_from_refusal(*detached.refusal);
+    const Hop* hop = repair_.find_detached_hop(detached);
+    if (hop != nullptr && hop->find_state<upstream::Detached>()->cause == DetachCause::kLinkFailure) {
+      detached_hops_.push_back(detached);
+    } else {
+      router_.add_hop(detached);
     }
-    (detached.refusal ? unplanned_hops_ : detached_hops_).push_back(detached);
   }
   if (!was_waiting && !detached_hops_.empty()) {
     diagnosis_deadline_ = ted_.get_diagnosis().evidence_deadline;
@@ -108,34 +102,49 @@ void Restoration::take_detached_hops() {
 // Planned repairs go first, since their plan has counted their bandwidth.
 void Restoration::repair_detached_hops() {
   const bool is_diagnosed = get_diagnosis_deadline() <= context_.now.monotonic;
-  if (!is_diagnosed && unplanned_hops_.empty()) {
+  if (!is_diagnosed && !router_.has_queued_hops()) {
     return;
   }
   excluded_edges_ = list_excluded_edges();
+  router_.set_excluded_edges(excluded_edges_);
   const std::uint64_t earlier_repair_count = planned_repair_count_;
   for (WorkShare share(context_.budget, kPlannedRepairUnits);
        is_diagnosed && !detached_hops_.empty() && share.take_step(); detached_hops_.pop_front()) {
     const DetachedHop& detached = detached_hops_.front();
     if (Hop* hop = repair_.find_detached_hop(detached); hop != nullptr && !follow_plan(*hop)) {
-      unplanned_hops_.push_back(detached);
+      router_.add_hop(detached);
     }
   }
   for (const LinkPlan* plan : std::exchange(used_plans_, {})) {
     for (const LinkPlan::Residual& residual :
-         unplanned_hops_.empty() ? std::span<const LinkPlan::Residual>() : plan->residuals) {
+         !router_.has_queued_hops() ? std::span<const LinkPlan::Residual>() : plan->residuals) {
       ted_.record_report(residual.owner, residual.link, residual.free_mbps);
     }
   }
   // The planned repairs leave before the first search.
-  const bool has_sent_repairs = planned_repair_count_ > earlier_repair_count;
-  for (WorkShare share(context_.budget); !has_sent_repairs && !unplanned_hops_.empty() && share.take_step();
-       unplanned_hops_.pop_front()) {
-    if (Hop* hop = repair_.find_detached_hop(unplanned_hops_.front())) {
-      search_bypass(*hop, unplanned_hops_.front());
-    }
+  if (planned_repair_count_ == earlier_repair_count && router_.has_queued_hops()) {
+    router_.route_queued_hops();
   }
-  for (const auto& [router, payload] : std::exchange(abandoned_lsps_, {})) {
-    ted_.send_datagram(router, payload);
+  router_.send_abandoned_lsps();
+}
+
+void Restoration::handle_feedback(const wire::RepairFeedback& feedback) {
+  router_.get_full_links().handle_feedback(feedback);
+  const Duration silence = std::min(Duration(feedback.silence_us()), settings_.timers.keepalive_interval);
+  silence_ends_at_ = std::max(silence_ends_at_, context_.now.monotonic + silence);
+}
+
+void Restoration::add_feedback(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
+  const wire::SignalingBatch& batch = frame.signaling();
+  if (batch.splices().empty() && batch.repair_errors().empty() &&
+      std::ranges::none_of(batch.repair_resvs(), &wire::RepairResv::has_path)) {
+    return;
+  }
+  notifier_.add_known_failures(link, frame, max_bytes / 2);
+  wire::RepairFeedback& feedback = *frame.mutable_repair_feedback();
+  router_.get_full_links().fill_feedback(link, feedback, max_bytes / 2);
+  if (context_.now.monotonic < silence_ends_at_) {
+    feedback.set_silence_us(static_cast<std::uint32_t>((silence_ends_at_ - context_.now.monotonic).count()));
   }
 }
 
@@ -179,11 +188,12 @@ bool Restoration::follow_plan(Hop& hop) {
       continue;
     }
     if (bypass.merge_index == 0) {
-      abandon_lsp(hop, ted_.make_route(bypass.edges));
+      router_.abandon_lsp(hop, ted_.make_route(bypass.edges));
       return true;
     }
     if (bypass.merge_index >= hop.path.hop_index && bypass.merge_index <= route.size()) {
-      start_repair(hop, bypass, entry->delays, true);
+      ++planned_repair_count_;
+      router_.start_planned_repair(hop, bypass, entry->delays);
       return true;
     }
   }
@@ -212,115 +222,6 @@ bool Restoration::admit_planned_route(const PathMessage& path, const PlanEntry& 
   // Tunnels that each fit beside a load may congest the link together.
   ted_.assume_reserved(restricted_edges, path.bandwidth_mbps);
   return true;
-}
-
-void Restoration::search_bypass(Hop& hop, const DetachedHop& detached) {
-  const PathMessage& path = hop.path;
-  const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
-  const bool is_retry_exhausted =
-      (detached.refusal && detached.refusal->reason == ReasonCode::kUnreachable) ||
-      (hop.find_merge() != nullptr && hop.find_merge()->attempt_count >= kMaxRepairAttemptCount);
-  if (!settings_.restoration.detours || edges.size() != path.explicit_route.size() || is_retry_exhausted) {
-    abandon_lsp(hop, std::nullopt);
-    return;
-  }
-  const auto suffix = std::span(edges).subspan(path.hop_index);
-  if (std::ranges::any_of(suffix, [this](EdgeIndex edge) { return ted_.has_failed(edge); })) {
-    repair_.abandon_hop(hop);  // The router beyond that failure repairs the LSP.
-    return;
-  }
-  const BandwidthView& bandwidth = ted_.get_bandwidth();
-  LostRange lost = find_lost_range(bandwidth, excluded_edges_, edges);
-  // A merge point that no notification has reached knows only that the hops before it are gone.
-  const std::uint32_t lost_index = detached.refusal ? get_lost_index(hop) : path.hop_index - 1;
-  lost = {lost.end > 0 ? std::min(lost.begin, lost_index) : lost_index, std::max(lost.end, path.hop_index)};
-  const PathQuery query{.bandwidth_mbps = path.bandwidth_mbps,
-                        .priority = path.priority,
-                        .constraints = path.constraints.get(),
-                        .excluded_edges = excluded_edges_};
-  for (const BypassWindow window : kSearchWindows) {
-    if (const std::optional<Bypass> bypass =
-            find_bypass(ted_.get_finder(), bandwidth, query, edges, lost, window)) {
-      ted_.assume_reserved(bypass->edges, path.bandwidth_mbps);
-      start_repair(hop, *bypass, measure_repair(ted_, edges, *bypass), false);
-      return;
-    }
-  }
-  abandon_lsp(hop, std::nullopt);
-}
-
-void Restoration::learn_from_refusal(const RepairErrMessage& refusal) {
-  const Graph& graph = ted_.get_graph();
-  if (refusal.reason == ReasonCode::kInsufficientBandwidth) {
-    ted_.record_report(refusal.router, refusal.link, refusal.free_mbps);
-  } else if (const EdgeIndex edge = graph.find_edge(graph.find_node(refusal.router), refusal.link);
-             edge != kNoEdge) {
-    ted_.record_failure(edge);
-  }
-}
-
-// The age limit of a hop reflects the measured round trip from the head-end, until a splice replaces it.
-Duration Restoration::compute_undeclared_round_trip(const Hop& hop) const {
-  const PathMessage& path = hop.path;
-  const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
-  if (hop.find_merge() != nullptr || edges.size() < path.hop_index) {
-    return {};
-  }
-  const Duration declared_delay = ted_.measure_path(std::span(edges).first(path.hop_index)).delay;
-  return kTargetEvidenceAge -
-         signaling_.get_evidence().get_limit(hop.in_label).extend(2 * declared_delay, path.hop_index).age;
-}
-
-void Restoration::start_repair(Hop& hop, const Bypass& bypass, RepairDelays delays, bool is_planned) {
-  const Route& old_route = hop.path.explicit_route;
-  const auto suffix_size = static_cast<std::ptrdiff_t>(old_route.size() - bypass.merge_index);
-  SpliceMessage splice{.lsp = hop.path.lsp,
-                       .branch_index = bypass.branch_index,
-                       .merge_index = static_cast<std::uint32_t>(bypass.branch_index + bypass.edges.size()),
-                       .is_planned = is_planned,
-                       .lost_index = get_lost_index(hop),
-                       .lost_link = get_lost_link(hop)};
-  if (splice.merge_index + suffix_size > kMaxHopCount) {
-    abandon_lsp(hop, std::nullopt);
-    return;
-  }
-  splice.route.reserve(splice.merge_index + suffix_size);
-  splice.route.assign(old_route.begin(), old_route.begin() + bypass.branch_index);
-  for (const EdgeIndex edge : bypass.edges) {
-    splice.route.push_back(ted_.get_graph().get_details(edge).link);
-  }
-  splice.route.insert(splice.route.end(), old_route.end() - suffix_size, old_route.end());
-  splice.age_limit = AgeLimit::compute_for_tail_end(splice.route.size(),
-                                                    2 * delays.total + compute_undeclared_round_trip(hop))
-                         .extend(2 * delays.suffix, suffix_size);
-  ++(is_planned ? planned_repair_count_ : searched_repair_count_);
-  repair_.splice_hop(hop, std::move(splice));
-}
-
-// A merge point does not know whether its RepairResv has arrived, so the router before the failure of either
-// route may be waiting.
-void Restoration::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {
-  ++abandoned_count_;
-  const Graph& graph = ted_.get_graph();
-  const auto notify_waiting_router = [&](const Route& route, std::size_t lost_index) {
-    const EdgeList edges = ted_.resolve_route(hop.path.head_end, route);
-    const LostRange lost = find_lost_range(ted_.get_bandwidth(), excluded_edges_, edges);
-    const std::size_t index = std::min<std::size_t>(lost.end > 0 ? lost.begin : SIZE_MAX, lost_index);
-    if (index < edges.size()) {
-      const RouterId router = graph.get_node(graph.get_edge(edges[index]).from).id;
-      wire::AbandonedLsps::Lsp& entry = *abandoned_lsps_[router].mutable_abandoned()->add_lsps();
-      encode_lsp(hop.path.lsp, entry);
-      encode_planned_route(planned_route, entry);
-    }
-  };
-  const Merge* merge = hop.find_merge();
-  if (merge != nullptr) {
-    notify_waiting_router(merge->old_route, merge->lost_index);
-  }
-  if (merge == nullptr || merge->old_route != hop.path.explicit_route) {
-    notify_waiting_router(hop.path.explicit_route, hop.path.hop_index - 1);
-  }
-  repair_.abandon_hop(hop);
 }
 
 }  // namespace pomona

@@ -2,14 +2,13 @@
 // and docs/protocol/restoration.md has the sequence.
 //
 // 1. The routers near the failure exchange notifications until they can name the failed SRLG.
-// 2. The router after the failure takes the LSP's bypass from the plan of that SRLG, or searches one. A
-// refusal
-//    detaches the hop of the merge point, which searches again.
-// 3. Without a bypass it abandons the LSP, and tells the router before the failure, which sends a PathErr.
+// 2. The router after the failure takes the LSP's bypass from the plan of that SRLG.
+// 3. BypassRouter searches one for each other LSP, and for each repair that is blocked.
 #pragma once
 
 #include <deque>
 
+#include "core/restoration/bypass_router.h"
 #include "core/restoration/failure_notifier.h"
 #include "core/restoration/plan_table.h"
 #include "core/signaling/signaling.h"
@@ -26,6 +25,10 @@ class Restoration {
   [[nodiscard]] FailureNotifier& get_notifier() { return notifier_; }
   [[nodiscard]] const FailureNotifier& get_notifier() const { return notifier_; }
 
+  void handle_feedback(const wire::RepairFeedback& feedback);
+  // Adds the known failures and full links to a frame whose receiver may have to search a bypass.
+  void add_feedback(LinkId link, wire::Frame& frame, std::size_t max_bytes);
+
   // How long the record of a lost link should wait for the repairs. Flooding it wakes every router.
   [[nodiscard]] Duration get_withdrawal_delay() const;
 
@@ -40,11 +43,6 @@ class Restoration {
   // Returns false if no plan has a usable entry for the hop.
   bool follow_plan(Hop& hop);
   bool admit_planned_route(const PathMessage& path, const PlanEntry& entry);
-  void search_bypass(Hop& hop, const DetachedHop& detached);
-  void learn_from_refusal(const RepairErrMessage& refusal);
-  [[nodiscard]] Duration compute_undeclared_round_trip(const Hop& hop) const;
-  void start_repair(Hop& hop, const Bypass& bypass, RepairDelays delays, bool is_planned);
-  void abandon_lsp(Hop& hop, const PlannedRoute& planned_route);
   [[nodiscard]] std::vector<EdgeIndex> list_excluded_edges();
 
   Context& context_;
@@ -54,18 +52,15 @@ class Restoration {
   SegmentRepair& repair_;
   const PlanTable& plans_;
   FailureNotifier notifier_;
+  BypassRouter router_;
 
   std::deque<DetachedHop> detached_hops_;    // Not looked up in the plans yet.
-  std::deque<DetachedHop> unplanned_hops_;   // They wait for a search.
   TimePoint diagnosis_deadline_;             // `detached_hops_` wait no longer for further notifications.
   TimePoint silence_ends_at_;                // Until then, more leases of a silent failure may expire.
   std::vector<EdgeIndex> excluded_edges_;    // For the repairs of this slice.
   std::vector<const LinkPlan*> used_plans_;  // In this slice.
-  std::map<RouterId, wire::DatagramPayload> abandoned_lsps_;
 
   std::uint64_t planned_repair_count_ = 0;
-  std::uint64_t searched_repair_count_ = 0;
-  std::uint64_t abandoned_count_ = 0;
 };
 
 }  // namespace pomona

@@ -30,6 +30,14 @@ std::optional<ResolvedConstraints> compute_remaining_constraints(const PathMessa
 
 }  // namespace
 
+Mbps TedTransitRouter::get_incoming_reservable_mbps(LinkId link) const {
+  const Graph& graph = ted_.get_graph();
+  const EdgeIndex edge = graph.find_edge(ted_.get_own_node(), link);
+  return edge != kNoEdge && graph.get_edge(edge).is_usable
+             ? graph.get_details(graph.get_edge(edge).reverse).reservable_mbps
+             : kMaxMbps;
+}
+
 Duration TedTransitRouter::estimate_round_trip(const PathMessage& path) const {
   return 2 * ted_.measure_path(ted_.resolve_route(path.head_end, path.explicit_route)).delay;
 }

@@ -11,6 +11,7 @@ class TedTransitRouter : public TransitRouter {
   explicit TedTransitRouter(TeDatabase& ted) : ted_(ted) {}
 
   bool route_detour(PathMessage& path) override;
+  [[nodiscard]] Mbps get_incoming_reservable_mbps(LinkId link) const override;
   [[nodiscard]] Duration estimate_round_trip(const PathMessage& path) const override;
 
  private:

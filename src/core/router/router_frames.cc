@@ -102,6 +102,9 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
     signaling.get_evidence().set_timing(link, link_state.get_timing(link));
     repair_notices.handle_frame(link, *frame);
     restoration.get_notifier().handle_frame(*frame, link);
+    if (frame->has_repair_feedback()) {
+      restoration.handle_feedback(frame->repair_feedback());
+    }
     if (frame->has_scarcity_reports() && reports.handle_reports(frame->scarcity_reports())) {
       head_end.handle_bandwidth_improved();
     }
@@ -206,9 +209,7 @@ void Router::Modules::send_frame(LinkId link, bool has_notifications) {
     }
     const std::size_t max_bytes = get_remaining_bytes(budgets.signaling_bytes, budgets.share_bytes, *frame);
     signaling.fill_batch(link, *frame->mutable_signaling(), max_bytes);
-    if (!frame->signaling().splices().empty() || !frame->signaling().repair_errors().empty()) {
-      restoration.get_notifier().add_known_failures(link, *frame, budgets.share_bytes);
-    }
+    restoration.add_feedback(link, *frame, budgets.share_bytes);
   }
   if (has_plans) {
     datagrams.fill_frame(link, *frame, get_remaining_bytes(plan_bytes, budgets.share_bytes, *frame));

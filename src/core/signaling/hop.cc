@@ -15,12 +15,4 @@ Claim* Hop::find_claim() const {
   return unconfirmed != nullptr ? unconfirmed->claim.get() : nullptr;
 }
 
-Merge* Hop::find_merge() const {
-  if (const auto* merging = find_state<upstream::Merging>()) {
-    return merging->merge.get();
-  }
-  const auto* detached = find_state<upstream::Detached>();
-  return detached != nullptr ? detached->merge.get() : nullptr;
-}
-
 }  // namespace pomona

@@ -19,21 +19,17 @@ struct Claim {
   std::uint32_t listed_victim_count = 0;
 };
 
-// What a merge point keeps until its repair is over, in order to try another bypass.
-struct Merge {
-  Route old_route;
-  std::uint32_t old_hop_index = 0;
-  std::uint32_t lost_index = 0;  // In `old_route`, of the link that has failed.
-  LinkId lost_link = kNoLink;    // The failure that the latest attempt answers.
-  std::uint32_t attempt_count = 0;
-  TimePoint deadline;  // No RepairErr for the latest attempt arrives later.
-};
-
 // A RepairResv that waits for its link. Its other fields are encoded from the hop when it leaves.
 struct QueuedRepair {
-  LinkId lost_link = kNoLink;
-  std::uint32_t branch_index = 0;  // Below the hop's own index if the incoming link belongs to the bypass.
   bool is_planned = false;
+  bool extends_bypass = false;  // The router at the other end has not admitted the LSP on that link yet.
+};
+
+enum class DetachCause : std::uint8_t {
+  kLinkFailure,
+  kSplice,         // It has asked for a search, or does not match the route downstream.
+  kBypassBlocked,  // The next link of the bypass is full or down.
+  kPrefixLost,     // The LSP has ended upstream, or another repair has superseded this one.
 };
 
 namespace upstream {
@@ -47,15 +43,16 @@ struct Bound {
   std::optional<QueuedRepair> queued_repair;
 };
 
-// Bound to a bypass that a router upstream may still refuse.
+// The merge point, or a router of the bypass, until the RouteUpdate of the branch point.
 struct Merging : Bound {
-  std::unique_ptr<Merge> merge;
+  std::unique_ptr<RepairContext> context;
 };
 
 // Needs a bypass.
 struct Detached {
-  LinkId lost_link = kNoLink;
-  std::unique_ptr<Merge> merge;  // Null unless the hop was Merging.
+  DetachCause cause = DetachCause::kLinkFailure;
+  LinkId lost_link = kNoLink;              // For kLinkFailure.
+  std::unique_ptr<RepairContext> context;  // Null if the link of a Bound hop has failed.
 };
 
 }  // namespace upstream
@@ -83,7 +80,7 @@ struct ResvHeld : Unconfirmed {
 
 struct Bound : OnLink {
   Label label = 0;
-  bool is_repaired = false;  // A RepairResv has replaced the route downstream.
+  bool needs_route_update = false;  // This is the branch point of a repair, and has not sent it yet.
 };
 
 // Its link has failed, and it waits for a repair.
@@ -136,7 +133,6 @@ class Hop {
   [[nodiscard]] ClaimState get_claim_state() const {
     return find_claim() != nullptr ? find_claim()->state : ClaimState::kNone;
   }
-  [[nodiscard]] Merge* find_merge() const;
 
   // The links before this router, and from it on.
   [[nodiscard]] std::span<const LinkId> get_upstream_route() const {

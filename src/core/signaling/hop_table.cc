@@ -14,8 +14,7 @@ template <typename From, typename To>
 constexpr bool is_transition() {
   using namespace downstream;
   using upstream::Detached, upstream::Merging;
-  return (OneOf<From, upstream::Bound, Detached, Merging> && OneOf<To, Merging>) ||
-         (OneOf<From, upstream::Bound, Merging> && OneOf<To, Detached>) ||
+  return (OneOf<From, upstream::Bound, Detached, Merging> && OneOf<To, Detached, Merging>) ||
          (OneOf<From, Merging> && OneOf<To, upstream::Bound>) ||
          (OneOf<From, PathQueued> && OneOf<To, PathSent>) || (OneOf<From, PathSent> && OneOf<To, ResvHeld>) ||
          (OneOf<From, PathSent, ResvHeld, Bound, Broken> && OneOf<To, Bound>) ||
@@ -69,14 +68,14 @@ Hop& HopTable::insert(PathMessage path, Upstream upstream, Downstream downstream
   hop.path = std::move(path);
   hop.upstream_ = std::move(upstream);
   hop.downstream_ = std::move(downstream);
-  move_label(labels_by_in_link_, label, kNoLink, hop.get_in_link());
+  move_incoming_hop(hop, kNoLink, hop.get_in_link());
   move_label(labels_by_out_link_, label, kNoLink, hop.get_out_link());
   record_change(hop);
   return hop;
 }
 
 void HopTable::erase(Hop& hop) {
-  move_label(labels_by_in_link_, hop.in_label, hop.get_in_link(), kNoLink);
+  move_incoming_hop(hop, hop.get_in_link(), kNoLink);
   move_label(labels_by_out_link_, hop.in_label, hop.get_out_link(), kNoLink);
   record_change(hop);
   hops_by_lsp_.erase(hop.path.lsp);
@@ -91,7 +90,18 @@ void HopTable::set_upstream(Hop& hop, Upstream state) {
   count_change(hop);
   apply_transition(hop, hop.upstream_, std::move(state));
   count_change(hop);
-  move_label(labels_by_in_link_, hop.in_label, old_link, hop.get_in_link());
+  move_incoming_hop(hop, old_link, hop.get_in_link());
+}
+
+void HopTable::move_incoming_hop(const Hop& hop, LinkId old_link, LinkId new_link) {
+  move_label(labels_by_in_link_, hop.in_label, old_link, new_link);
+  incoming_mbps_[old_link] -= hop.path.bandwidth_mbps;
+  incoming_mbps_[new_link] += hop.path.bandwidth_mbps;
+}
+
+Mbps HopTable::get_incoming_mbps(LinkId link) const {
+  const auto sum = incoming_mbps_.find(link);
+  return sum == incoming_mbps_.end() ? 0 : sum->second;
 }
 
 void HopTable::set_downstream(Hop& hop, Downstream state) {

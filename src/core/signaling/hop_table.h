@@ -40,6 +40,8 @@ class HopTable {
   // In label order: the hops that arrive on `link`, and those that arrive or leave on it.
   [[nodiscard]] std::vector<const Hop*> list_incoming_hops(LinkId link) const;
   [[nodiscard]] std::vector<Label> list_labels(LinkId link);
+  // The sum over the hops that arrive on `link`. Unlike a ledger, it counts each LSP of a tunnel.
+  [[nodiscard]] Mbps get_incoming_mbps(LinkId link) const;
 
   // Rises whenever an established hop that arrives on `link` appears, disappears or changes its route.
   [[nodiscard]] std::uint64_t get_change_count(LinkId link) const;
@@ -65,6 +67,7 @@ class HopTable {
 
  private:
   void record_change(const Hop& hop);
+  void move_incoming_hop(const Hop& hop, LinkId old_link, LinkId new_link);
 
   std::deque<Hop> slots_;  // A free slot has the in_label 0.
   std::vector<Hop*> free_slots_;
@@ -74,6 +77,7 @@ class HopTable {
   absl::flat_hash_map<LinkId, absl::btree_set<Label>> labels_by_in_link_;
   absl::flat_hash_map<LinkId, absl::btree_set<Label>> labels_by_out_link_;
   absl::flat_hash_map<LinkId, std::uint64_t> change_counts_;  // By incoming link.
+  absl::flat_hash_map<LinkId, Mbps> incoming_mbps_;
   bool records_changes_ = false;
   std::vector<HopChange> changes_;
 };

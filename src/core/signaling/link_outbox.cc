@@ -56,12 +56,11 @@ void encode_repair_resv(const Hop& hop, const QueuedRepair& repair, wire::Repair
   encode_lsp(hop.path.lsp, encoded);
   encoded.set_label(hop.in_label);
   encoded.set_is_planned(repair.is_planned);
-  if (hop.path.hop_index > repair.branch_index) {
+  if (repair.extends_bypass) {
     encode_message(hop.path, *encoded.mutable_path());
     encoded.mutable_path()->clear_lsp_id();
     encoded.mutable_path()->set_hop_index(hop.path.hop_index - 1);
-    encoded.set_branch_index(repair.branch_index);
-    encoded.set_lost_link(to_integer(repair.lost_link));
+    encode_repair_context(*hop.find_state<upstream::Merging>()->context, hop.path.explicit_route, encoded);
   } else {
     encode_ids(hop.get_downstream_route(), *encoded.mutable_downstream_route());
   }

@@ -92,14 +92,22 @@ bool is_valid_path_error(const wire::PathErr& error) {
   return has_valid_feedback(error);
 }
 
+template <typename Repair>
+bool has_valid_context(const Repair& repair, int route_size) {
+  return std::cmp_less_equal(repair.shared_count(), route_size) && !repair.old_links().empty() &&
+         static_cast<int>(repair.shared_count()) + repair.old_links_size() <= kMaxRouteSize;
+}
+
 bool is_valid_splice(const wire::Splice& splice) {
-  return splice.route_size() <= kMaxRouteSize && splice.branch_index() < splice.merge_index() &&
-         std::cmp_less_equal(splice.merge_index(), splice.route_size());
+  return splice.route_size() <= kMaxRouteSize && splice.merge_index() > 0 &&
+         std::cmp_less_equal(splice.merge_index(), splice.route_size()) &&
+         has_valid_context(splice, splice.route_size());
 }
 
 bool is_valid_repair_resv(const wire::RepairResv& resv, LinkId link) {
-  return resv.has_path() ? is_valid_path(resv.path(), link) && resv.branch_index() <= resv.path().hop_index()
-                         : resv.downstream_route_size() <= kMaxRouteSize;
+  return resv.has_path()
+             ? is_valid_path(resv.path(), link) && has_valid_context(resv, resv.path().explicit_route_size())
+             : resv.downstream_route_size() <= kMaxRouteSize;
 }
 
 bool is_valid_route_update(const wire::RouteUpdate& update, LinkId link) {
@@ -285,32 +293,29 @@ void encode_message(const SpliceMessage& message, wire::Splice& encoded) {
   encode_lsp(message.lsp, encoded);
   encoded.set_label(message.label);
   encode_ids(message.route, *encoded.mutable_route());
-  encoded.set_branch_index(message.branch_index);
   encoded.set_merge_index(message.merge_index);
   encode_age_limit(message.age_limit, encoded);
   encoded.set_is_planned(message.is_planned);
-  encoded.set_lost_index(message.lost_index);
-  encoded.set_lost_link(to_integer(message.lost_link));
+  encoded.set_needs_search(message.needs_search);
+  encode_repair_context(message.context, message.route, encoded);
 }
 
 SpliceMessage decode_message(const wire::Splice& encoded) {
-  return {.lsp = decode_lsp(encoded),
-          .label = encoded.label(),
-          .route = decode_ids<Route>(encoded.route()),
-          .branch_index = encoded.branch_index(),
-          .merge_index = encoded.merge_index(),
-          .age_limit = decode_age_limit(encoded),
-          .is_planned = encoded.is_planned(),
-          .lost_index = encoded.lost_index(),
-          .lost_link = LinkId{encoded.lost_link()}};
+  SpliceMessage message{.lsp = decode_lsp(encoded),
+                        .label = encoded.label(),
+                        .route = decode_ids<Route>(encoded.route()),
+                        .merge_index = encoded.merge_index(),
+                        .age_limit = decode_age_limit(encoded),
+                        .is_planned = encoded.is_planned(),
+                        .needs_search = encoded.needs_search()};
+  message.context = decode_repair_context(encoded, message.route);
+  return message;
 }
 
 void encode_message(const RepairErrMessage& message, wire::RepairErr& encoded) {
   encode_lsp(message.lsp, encoded);
   encoded.set_label(message.label);
   encoded.set_reason(encode_refusal(message.reason));
-  encoded.set_router(to_integer(message.router));
-  encoded.set_link(to_integer(message.link));
   encoded.set_free_mbps(static_cast<std::uint32_t>(message.free_mbps));
 }
 
@@ -318,8 +323,6 @@ RepairErrMessage decode_message(const wire::RepairErr& encoded) {
   return {.lsp = decode_lsp(encoded),
           .label = encoded.label(),
           .reason = decode_refusal(encoded.reason()),
-          .router = RouterId{encoded.router()},
-          .link = LinkId{encoded.link()},
           .free_mbps = encoded.free_mbps()};
 }
 

@@ -1,6 +1,7 @@
 // Converts signaling messages to and from the wire. Decoding trusts a batch that find_batch_error accepted.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 
@@ -82,6 +83,30 @@ Ids decode_ids(const google::protobuf::RepeatedField<std::uint64_t>& encoded) {
     ids.push_back(typename Ids::value_type{value});
   }
   return ids;
+}
+
+// `route` is the repaired route that the same message carries.
+template <typename Encoded>
+void encode_repair_context(const RepairContext& context, const Route& route, Encoded& encoded) {
+  const Route& old_route = context.old_route;
+  const auto old_link =
+      std::mismatch(old_route.begin(), old_route.end() - 1, route.begin(), route.end()).first;
+  encoded.set_shared_count(static_cast<std::uint32_t>(old_link - old_route.begin()));
+  encode_ids(std::span(old_link, old_route.end()), *encoded.mutable_old_links());
+  encoded.set_earlier_lost_link(to_integer(context.earlier_lost_link));
+  encoded.set_search_count(context.search_count);
+}
+
+template <typename Encoded>
+RepairContext decode_repair_context(const Encoded& encoded, const Route& route) {
+  RepairContext context{.earlier_lost_link = LinkId{encoded.earlier_lost_link()},
+                        .search_count = encoded.search_count()};
+  context.old_route.reserve(encoded.shared_count() + encoded.old_links().size());
+  context.old_route.assign(route.begin(), route.begin() + encoded.shared_count());
+  for (const std::uint64_t id : encoded.old_links()) {
+    context.old_route.push_back(LinkId{id});
+  }
+  return context;
 }
 
 template <typename Encoded>

@@ -88,24 +88,28 @@ struct PathTearMessage {
   Label label = 0;
 };
 
+// What a router needs to search another bypass for a repair. Splices and RepairResvs carry it.
+struct RepairContext {
+  Route old_route;                     // Up to and including the link that has failed.
+  LinkId earlier_lost_link = kNoLink;  // If that link belongs to a bypass whose repair may not have arrived.
+  std::uint32_t search_count = 0;
+};
+
 struct SpliceMessage {
   LspId lsp;
   Label label = 0;
   Route route;
-  std::uint32_t branch_index = 0;
   std::uint32_t merge_index = 0;
   AgeLimit age_limit;
   bool is_planned = false;
-  std::uint32_t lost_index = 0;
-  LinkId lost_link{};
+  bool needs_search = false;
+  RepairContext context;
 };
 
 struct RepairErrMessage {
   LspId lsp;
   Label label = 0;
   ReasonCode reason = ReasonCode::kUnreachable;
-  RouterId router{};
-  LinkId link{};
   Mbps free_mbps = 0;
 };
 

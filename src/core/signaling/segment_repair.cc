@@ -18,12 +18,12 @@ constexpr WorkUnits kHopStepUnits = 1;
 // A tunnel reads up until its PathErr has arrived, so the timers may spend the budget of this many slices.
 constexpr WorkUnits kTimerBudgetMultiple = 8;
 
-// Another repair has arrived first, and avoids the failure too. It may also have bypassed this one's merge
-// point.
-bool is_superseded(const Hop& branch_hop, const wire::RepairResv& resv) {
-  const auto* bound = branch_hop.find_state<downstream::Bound>();
-  return bound != nullptr && bound->is_repaired &&
-         std::ranges::count(branch_hop.get_downstream_route(), LinkId{resv.lost_link()}) == 0;
+// Only a hop before the failure has the lost link in its route, so a bypass that joins it closes no loop. The
+// hop no longer has it if another repair has arrived first.
+bool lies_before_failure(const Hop& hop, const wire::RepairResv& resv) {
+  return std::ranges::any_of(hop.get_downstream_route(), [&](LinkId link) {
+    return link == LinkId{*resv.old_links().rbegin()} || link == LinkId{resv.earlier_lost_link()};
+  });
 }
 
 void replace_upstream_route(Hop& hop, Route route) {
@@ -33,13 +33,10 @@ void replace_upstream_route(Hop& hop, Route route) {
   hop.path.hop_index = hop_index;
 }
 
-// Returns null unless `hop` has a Merge. The caller changes its upstream state.
-std::unique_ptr<Merge> take_merge(Hop& hop) {
-  if (auto* merging = hop.find_state<upstream::Merging>()) {
-    return std::move(merging->merge);
-  }
-  auto* detached = hop.find_state<upstream::Detached>();
-  return detached != nullptr ? std::move(detached->merge) : nullptr;
+// Returns null unless `hop` is Merging. The caller changes its upstream state.
+std::unique_ptr<RepairContext> take_context(Hop& hop) {
+  auto* merging = hop.find_state<upstream::Merging>();
+  return merging != nullptr ? std::move(merging->context) : nullptr;
 }
 
 }  // namespace
@@ -49,7 +46,6 @@ SegmentRepair::SegmentRepair(Context& context, const RouterSettings& settings, c
                              const TransitRouter& transit_router)
     : context_(context),
       settings_(settings),
-      own_id_(make_router_id(settings.name)),
       ledger_(ledger),
       hops_(hops),
       evidence_(evidence),
@@ -65,8 +61,9 @@ void SegmentRepair::handle_adjacency_down(LinkId link) {
   for (const Label label : hops_.list_labels(link)) {
     Hop& hop = *hops_.find_by_label(label);
     if (hop.get_out_link() != link) {
-      is_repairable(hop) && !hop.has_state<downstream::Broken>() ? detach_hop(hop, link)
-                                                                 : lifecycle_.tear_down_hop(hop);
+      is_repairable(hop) && !hop.has_state<downstream::Broken>()
+          ? detach_hop(hop, {DetachCause::kLinkFailure, link, take_context(hop)})
+          : lifecycle_.tear_down_hop(hop);
     } else if (!hop.is_established() || hop.has_state<upstream::Detached>() || hop.get_in_link() == link) {
       lifecycle_.fail_hop(hop);
     } else {
@@ -77,10 +74,10 @@ void SegmentRepair::handle_adjacency_down(LinkId link) {
   }
 }
 
-void SegmentRepair::detach_hop(Hop& hop, LinkId lost_link, std::optional<RepairErrMessage> refusal) {
+void SegmentRepair::detach_hop(Hop& hop, upstream::Detached state, LinkSample full_link) {
   evidence_.stop_listing(hop.in_label, hop.get_in_link());
-  hops_.set_upstream(hop, upstream::Detached{lost_link, take_merge(hop)});
-  detached_hops_.push_back({hop.in_label, hop.path.lsp, refusal});
+  hops_.set_upstream(hop, std::move(state));
+  detached_hops_.push_back({hop.in_label, hop.path.lsp, full_link});
 }
 
 Hop* SegmentRepair::find_detached_hop(const DetachedHop& detached) {
@@ -109,57 +106,65 @@ void SegmentRepair::handle_message(SpliceMessage splice, LinkId link) {
 }
 
 void SegmentRepair::splice_hop(Hop& hop, SpliceMessage splice) {
+  const auto route = hop.get_downstream_route();
   const auto kept_route = std::span(splice.route).subspan(splice.merge_index);
-  const bool is_before_merge = hop.get_downstream_route().size() > kept_route.size();
   // Another repair may have changed the route.
-  if (!hop.has_state<downstream::Bound, downstream::TailEnd>() ||
-      (!is_before_merge && !std::ranges::equal(hop.get_downstream_route(), kept_route))) {
+  const bool has_kept_route =
+      route.size() >= kept_route.size() && std::ranges::equal(route.last(kept_route.size()), kept_route);
+  if (!hop.has_state<downstream::Bound, downstream::TailEnd>()) {
     abandon_hop(hop);
-  } else if (is_before_merge) {
+  } else if (has_kept_route && route.size() > kept_route.size()) {
     lifecycle_.send_downstream(hop, std::move(splice));
     lifecycle_.release_hop(hop);
-  } else {
+  } else if (has_kept_route && !splice.needs_search) {
     merge_hop(hop, std::move(splice));
+  } else {
+    detach_hop(hop,
+               {DetachCause::kSplice, kNoLink, std::make_unique<RepairContext>(std::move(splice.context))});
   }
 }
 
 void SegmentRepair::merge_hop(Hop& hop, SpliceMessage splice) {
-  // The age limit leaves out the round trip from the head-end, which includes that of the bypass.
-  const Duration round_trip = kTargetEvidenceAge - splice.age_limit.extend({}, splice.merge_index).age;
-  const TimePoint deadline =
-      context_.now.monotonic +
-      context_.overload.get_path_timeout(splice.merge_index - splice.branch_index, round_trip);
-  start_timer(hop, deadline);
-  std::unique_ptr<Merge> merge = take_merge(hop);
-  if (!merge) {
-    merge = std::make_unique<Merge>(Merge{std::move(hop.path.explicit_route), hop.path.hop_index,
-                                          std::min(splice.lost_index, hop.path.hop_index - 1)});
-  }
-  merge->lost_link = splice.lost_link;
-  merge->deadline = deadline;
-  ++merge->attempt_count;
+  auto context = std::make_unique<RepairContext>(std::move(splice.context));
   const LinkId link = splice.route[splice.merge_index - 1];
+  if (const auto full_link =
+          check_incoming_link(link, link == hop.get_in_link() ? 0 : hop.path.bandwidth_mbps)) {
+    detach_hop(hop, {DetachCause::kBypassBlocked, kNoLink, std::move(context)}, *full_link);
+    return;
+  }
   evidence_.stop_listing(hop.in_label, hop.get_in_link());
-  hops_.set_upstream(hop, upstream::Merging{{link}, std::move(merge)});
+  hops_.set_upstream(hop, upstream::Merging{{link}, std::move(context)});
   hop.path.explicit_route = std::move(splice.route);
   hop.path.hop_index = splice.merge_index;
 
+  // The age limit leaves out the round trip from the head-end, which includes that of the bypass.
+  const Duration round_trip = kTargetEvidenceAge - splice.age_limit.extend({}, splice.merge_index).age;
+  const TimePoint update_time =
+      context_.now.monotonic + context_.overload.get_path_timeout(splice.merge_index, round_trip);
   const Duration old_age_limit = evidence_.get_limit(hop.in_label).age;
   evidence_.set_limit(hop.in_label, splice.age_limit);
   // The RouteUpdate suffices if the evidence meets the new limit until then.
   const Duration max_age = splice.age_limit.age + kAgeLimitTolerance;
-  if (max_age < old_age_limit && !evidence_.has_evidence_since(hop.in_label, deadline - max_age)) {
+  if (max_age < old_age_limit && !evidence_.has_evidence_since(hop.in_label, update_time - max_age)) {
     lifecycle_.send_limit_update(hop);
   }
-  if (!lifecycle_.has_adjacency(link)) {
-    retry_merge(hop, {hop.path.lsp, hop.in_label, ReasonCode::kLinkDown, own_id_, link});
-    return;
-  }
-  send_repair_resv(hop, {splice.lost_link, splice.branch_index, splice.is_planned});
+  queue_repair_resv(hop, {splice.is_planned, /*extends_bypass=*/true});
   // The failure may have lost the notice.
   if (hop.open_notice && std::ranges::count(hop.get_downstream_route(), hop.open_notice->link) > 0) {
     lifecycle_.send_upstream(hop, *hop.open_notice);
   }
+}
+
+Mbps SegmentRepair::estimate_incoming_free_mbps(LinkId link) const {
+  return lifecycle_.has_adjacency(link)
+             ? std::max<Mbps>(
+                   transit_router_.get_incoming_reservable_mbps(link) - hops_.get_incoming_mbps(link), 0)
+             : 0;
+}
+
+std::optional<LinkSample> SegmentRepair::check_incoming_link(LinkId link, Mbps bandwidth_mbps) const {
+  const Mbps free_mbps = estimate_incoming_free_mbps(link);
+  return free_mbps < bandwidth_mbps ? std::optional(LinkSample{link, free_mbps}) : std::nullopt;
 }
 
 void SegmentRepair::handle_message(const RepairErrMessage& error, LinkId link) {
@@ -167,59 +172,71 @@ void SegmentRepair::handle_message(const RepairErrMessage& error, LinkId link) {
   if (hop == nullptr) {
     return;
   }
-  if (hop->has_state<upstream::Merging>() && !hop->has_state<downstream::Broken>()) {
-    retry_merge(*hop, error);
+  if (!hop->has_state<upstream::Merging>() || hop->has_state<downstream::Broken>()) {
+    abandon_hop(*hop);
+  } else if (error.reason == ReasonCode::kInsufficientBandwidth) {
+    detach_hop(*hop, {DetachCause::kBypassBlocked, kNoLink, take_context(*hop)}, {link, error.free_mbps});
   } else {
-    lifecycle_.send_downstream(*hop, error);
-    lifecycle_.release_hop(*hop);
+    detach_hop(*hop, {DetachCause::kPrefixLost, kNoLink, take_context(*hop)});
   }
 }
 
-// The route downstream stays, since those hops may have been repaired meanwhile.
-void SegmentRepair::retry_merge(Hop& hop, const RepairErrMessage& refusal) {
-  const Merge& merge = *hop.find_merge();
-  replace_upstream_route(hop, {merge.old_route.begin(), merge.old_route.begin() + merge.old_hop_index});
-  detach_hop(hop, merge.lost_link, refusal);
-}
-
+// The route of a RepairResv is only a guess upstream of its sender. It joins the first hop that it meets.
 void SegmentRepair::handle_message(const wire::RepairResv& resv, LinkId link) {
   if (!resv.has_path()) {
     update_prefix(resv, link);
     return;
   }
   evidence_.unbind_label(link, resv.label());
-  resv.path().hop_index() == resv.branch_index() ? join_bypass(resv, link) : extend_bypass(resv, link);
+  Hop* hop = hops_.find(decode_lsp(resv));
+  hop != nullptr ? join_bypass(*hop, resv, link) : extend_bypass(resv, link);
 }
 
 void SegmentRepair::extend_bypass(const wire::RepairResv& resv, LinkId link) {
   PathMessage path = decode_message(resv.path());
   path.lsp.lsp_id = resv.lsp_id();
   --path.hop_index;
-  const LinkId in_link = path.explicit_route[path.hop_index - 1];
-  if (path.lsp != decode_lsp(resv) || hops_.find(path.lsp) != nullptr || hops_.is_full()) {
+  if (path.lsp != decode_lsp(resv) || path.hop_index == 0 || hops_.is_full()) {
     refuse_repair(resv, link, ReasonCode::kUnreachable);
-  } else if (!lifecycle_.has_adjacency(in_link)) {
-    refuse_repair(resv, link, ReasonCode::kLinkDown, in_link);
-  } else if (admit_repair(path, resv, link)) {
-    accept_repair(hops_.insert(std::move(path), upstream::Bound{in_link}, downstream::Bound{{link}}), resv,
-                  link, resv.branch_index());
+    return;
   }
+  if (!admit_repair(path, resv, link)) {
+    return;
+  }
+  auto context = std::make_unique<RepairContext>(decode_repair_context(resv, path.explicit_route));
+  const LinkId in_link = path.explicit_route[path.hop_index - 1];
+  const std::optional<LinkSample> full_link = check_incoming_link(in_link, path.bandwidth_mbps);
+  Upstream upstream;
+  if (full_link) {
+    upstream = upstream::Detached{DetachCause::kBypassBlocked, kNoLink, std::move(context)};
+  } else {
+    upstream = upstream::Merging{{in_link}, std::move(context)};
+  }
+  Hop& hop = hops_.insert(std::move(path), std::move(upstream), downstream::Bound{{link}});
+  accept_repair(hop, resv, link, /*needs_route_update=*/false);
+  if (full_link) {
+    detached_hops_.push_back({hop.in_label, hop.path.lsp, *full_link});
+  }
+  queue_repair_resv(hop, {resv.is_planned(), /*extends_bypass=*/true});
 }
 
-// Equal routes up to here show that this hop lies before the failure, so the bypass closes no loop.
-void SegmentRepair::join_bypass(const wire::RepairResv& resv, LinkId link) {
-  Hop* hop = hops_.find(decode_lsp(resv));
-  Route route = decode_ids<Route>(resv.path().explicit_route());
-  if (hop == nullptr || !hop->has_state<downstream::Bound, downstream::Broken>() ||
-      hop->get_out_link() == link || is_superseded(*hop, resv) ||
-      !std::ranges::equal(hop->get_upstream_route(), std::span(route).first(resv.branch_index()))) {
+void SegmentRepair::join_bypass(Hop& hop, const wire::RepairResv& resv, LinkId link) {
+  const auto& route = resv.path().explicit_route();
+  const auto links = std::span(route.data(), route.size()).subspan(resv.path().hop_index());
+  if (!hop.has_state<downstream::Bound, downstream::Broken>() || hop.get_out_link() == link ||
+      !lies_before_failure(hop, resv) || hop.path.hop_index + links.size() > kMaxHopCount) {
     refuse_repair(resv, link, ReasonCode::kUnreachable);
-  } else if (admit_repair(hop->path, resv, link)) {
-    record_progress(*hop);
-    lifecycle_.send_downstream(*hop, PathTearMessage{hop->path.lsp});
-    lifecycle_.release_out_link(*hop);
-    hop->path.explicit_route = std::move(route);
-    accept_repair(*hop, resv, link, hop->path.hop_index);
+  } else if (admit_repair(hop.path, resv, link)) {
+    record_progress(hop);
+    lifecycle_.send_downstream(hop, PathTearMessage{hop.path.lsp});
+    lifecycle_.release_out_link(hop);
+    hop.path.explicit_route.resize(hop.path.hop_index);
+    for (const std::uint64_t id : links) {
+      hop.path.explicit_route.push_back(LinkId{id});
+    }
+    accept_repair(hop, resv, link, /*needs_route_update=*/true);
+    start_timer(hop, context_.now.monotonic + context_.overload.get_path_timeout(0, {}));
+    queue_repair_resv(hop, {resv.is_planned()});
   }
 }
 
@@ -237,28 +254,30 @@ void SegmentRepair::update_prefix(const wire::RepairResv& resv, LinkId link) {
   for (const std::uint64_t id : resv.downstream_route()) {
     hop->path.explicit_route.push_back(LinkId{id});
   }
-  accept_repair(*hop, resv, link, hop->path.hop_index);
+  accept_repair(*hop, resv, link, hop->find_state<downstream::Bound>()->needs_route_update);
+  queue_repair_resv(*hop, {resv.is_planned()});
 }
 
 // A repair never preempts.
 bool SegmentRepair::admit_repair(const PathMessage& path, const wire::RepairResv& resv, LinkId link) {
   const bool is_admitted = lifecycle_.reserve_link(link, path, ReserveMode::kUnreservedOnly).has_value();
   if (!is_admitted) {
-    refuse_repair(resv, link, ReasonCode::kInsufficientBandwidth, link);
+    // The ledger may have another reason than its free bandwidth.
+    refuse_repair(resv, link, ReasonCode::kInsufficientBandwidth,
+                  std::min(ledger_.get_link(link).get_free_mbps(), path.bandwidth_mbps - 1));
   }
   return is_admitted;
 }
 
 void SegmentRepair::refuse_repair(const wire::RepairResv& resv, LinkId link, ReasonCode reason,
-                                  LinkId refusing_link) {
+                                  Mbps free_mbps) {
   ++refusal_count_;
-  lifecycle_.get_outbox(link).add(RepairErrMessage{decode_lsp(resv), resv.label(), reason, own_id_,
-                                                   refusing_link, ledger_.get_link(link).get_free_mbps()});
+  lifecycle_.get_outbox(link).add(RepairErrMessage{decode_lsp(resv), resv.label(), reason, free_mbps});
 }
 
 void SegmentRepair::accept_repair(Hop& hop, const wire::RepairResv& resv, LinkId link,
-                                  std::uint32_t branch_index) {
-  lifecycle_.bind_downstream(hop, {{link}, resv.label(), /*is_repaired=*/true});
+                                  bool needs_route_update) {
+  lifecycle_.bind_downstream(hop, {{link}, resv.label(), needs_route_update});
   const bool is_head_end = hop.has_state<upstream::HeadEnd>();
   // The hop is not listed until its RepairResv has left, so no evidence for the new route confirms the old
   // one.
@@ -274,11 +293,10 @@ void SegmentRepair::accept_repair(Hop& hop, const wire::RepairResv& resv, LinkId
                                               kTargetEvidenceAge + kAgeLimitTolerance)) {
     lifecycle_.send_limit_update(hop);
   }
-  send_repair_resv(hop, {LinkId{resv.lost_link()}, branch_index, resv.is_planned()});
 }
 
 // A RepairResv that is already queued carries the new route too, and a Detached hop's next one will.
-void SegmentRepair::send_repair_resv(Hop& hop, const QueuedRepair& repair) {
+void SegmentRepair::queue_repair_resv(Hop& hop, const QueuedRepair& repair) {
   if (auto* head_end = hop.find_state<upstream::HeadEnd>()) {
     head_end->is_repair_planned = repair.is_planned;
     if (const auto evidence_time = evidence_.take_repair(hop.in_label, context_.now.monotonic)) {
@@ -308,11 +326,14 @@ void SegmentRepair::handle_message(RouteUpdateMessage update, LinkId link) {
       update.upstream_route.size() + hop->get_downstream_route().size() > kMaxHopCount) {
     return;
   }
+  if (const auto* merging = hop->find_state<upstream::Merging>()) {
+    if (merging->queued_repair && merging->queued_repair->extends_bypass) {
+      return;  // A Splice has overtaken the update.
+    }
+    hops_.set_upstream(*hop, upstream::Bound{link, merging->queued_repair});
+  }
   replace_upstream_route(*hop, std::move(update.upstream_route));
   hops_.count_change(*hop);
-  if (std::optional<QueuedRepair>& repair = hop->find_state<upstream::Bound>()->queued_repair) {
-    repair->branch_index = hop->path.hop_index;
-  }
   evidence_.update_limit(hop->in_label, link, update.age_limit, context_.now.monotonic);
   send_route_update(*hop);
 }
@@ -350,9 +371,8 @@ void SegmentRepair::run_due_work() {
 
 void SegmentRepair::expire_timeouts(Hop& hop) {
   const TimePoint now = context_.now.monotonic;
-  if (const auto* merging = hop.find_state<upstream::Merging>();
-      merging != nullptr && merging->merge->deadline <= now) {
-    hops_.set_upstream(hop, upstream::Bound{merging->link, merging->queued_repair});
+  if (auto* bound = hop.find_state<downstream::Bound>();
+      bound != nullptr && std::exchange(bound->needs_route_update, false)) {
     send_route_update(hop);
   }
   const auto* broken = hop.find_state<downstream::Broken>();

@@ -4,9 +4,9 @@
 //                                          Splice -->
 //   <-------------- RepairResv (reserves the bypass) -----
 //
-// This class handles the messages, and owns the timeouts of Broken and of Merging hops. core/restoration ends
-// each Detached state with splice_hop or abandon_hop. So a lost or outdated message costs time, and leaks
-// nothing.
+// A router of the bypass whose next link is full or down becomes Detached too. This class handles the
+// messages and the timeouts, and core/restoration ends each Detached state with splice_hop or abandon_hop. So
+// a lost or outdated message costs time, and leaks nothing.
 #pragma once
 
 #include "core/signaling/hop_lifecycle.h"
@@ -18,7 +18,7 @@ namespace pomona {
 struct DetachedHop {
   Label label = 0;
   LspId lsp;
-  std::optional<RepairErrMessage> refusal;  // Of its last bypass. Otherwise its incoming link has failed.
+  LinkSample full_link;  // For DetachCause::kBypassBlocked: the incoming link that has no room.
 };
 
 // After each call that can release a hop, Signaling::resume_waiting_hops passes the bandwidth on.
@@ -41,6 +41,8 @@ class SegmentRepair {
   [[nodiscard]] Hop* find_detached_hop(const DetachedHop& detached);
   // Continues the LSP of `hop` along splice.route. The merge point is this router or lies downstream.
   void splice_hop(Hop& hop, SpliceMessage splice);
+  // What the owner of the incoming `link` can still admit, by the hops that arrive on it.
+  [[nodiscard]] Mbps estimate_incoming_free_mbps(LinkId link) const;
   void abandon_hop(Hop& hop) { lifecycle_.tear_down_hop(hop); }
   // A router downstream has abandoned `lsp`. Does nothing unless its hop is Broken.
   void handle_abandoned_lsp(LspId lsp, PlannedRoute planned_route);
@@ -56,19 +58,19 @@ class SegmentRepair {
 
  private:
   [[nodiscard]] bool is_repairable(const Hop& hop) const;
-  void detach_hop(Hop& hop, LinkId lost_link, std::optional<RepairErrMessage> refusal = {});
+  void detach_hop(Hop& hop, upstream::Detached state, LinkSample full_link = {});
   void merge_hop(Hop& hop, SpliceMessage splice);
-  void retry_merge(Hop& hop, const RepairErrMessage& refusal);
+  // Returns `link` and its free bandwidth if it is down, or if its owner would refuse `bandwidth_mbps` more.
+  [[nodiscard]] std::optional<LinkSample> check_incoming_link(LinkId link, Mbps bandwidth_mbps) const;
 
   void extend_bypass(const wire::RepairResv& resv, LinkId link);
-  void join_bypass(const wire::RepairResv& resv, LinkId link);
+  void join_bypass(Hop& hop, const wire::RepairResv& resv, LinkId link);
   void update_prefix(const wire::RepairResv& resv, LinkId link);
   [[nodiscard]] bool admit_repair(const PathMessage& path, const wire::RepairResv& resv, LinkId link);
-  void refuse_repair(const wire::RepairResv& resv, LinkId link, ReasonCode reason,
-                     LinkId refusing_link = kNoLink);
-  // Takes the label and the evidence of `resv`, which has arrived on `link`, and passes it on.
-  void accept_repair(Hop& hop, const wire::RepairResv& resv, LinkId link, std::uint32_t branch_index);
-  void send_repair_resv(Hop& hop, const QueuedRepair& repair);
+  void refuse_repair(const wire::RepairResv& resv, LinkId link, ReasonCode reason, Mbps free_mbps = 0);
+  // Takes the label and the evidence of `resv`, which has arrived on `link`.
+  void accept_repair(Hop& hop, const wire::RepairResv& resv, LinkId link, bool needs_route_update);
+  void queue_repair_resv(Hop& hop, const QueuedRepair& repair);
   void report_repair(const Hop& hop, TimePoint evidence_time);
   void send_route_update(const Hop& hop);
 
@@ -78,7 +80,6 @@ class SegmentRepair {
 
   Context& context_;
   const RouterSettings& settings_;
-  const RouterId own_id_;
   const Ledger& ledger_;
   HopTable& hops_;
   EvidenceTable& evidence_;

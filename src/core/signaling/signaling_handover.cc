@@ -94,7 +94,6 @@ void Signaling::export_hops(wire::Handover& handover) {
     }
     if (const auto* bound = hop.find_state<downstream::Bound>()) {
       encoded.set_out_label(bound->label);
-      encoded.set_is_repaired(bound->is_repaired);
     }
     if (hop.open_notice) {
       encode_message(*hop.open_notice, *encoded.mutable_open_notice());
@@ -132,7 +131,7 @@ tl::expected<void, std::string> Signaling::import_hop(const wire::HandoverHop& e
 
   Downstream downstream = downstream::TailEnd{};
   if (encoded.out_label() != 0) {
-    downstream = downstream::Bound{{out_link}, encoded.out_label(), encoded.is_repaired()};
+    downstream = downstream::Bound{{out_link}, encoded.out_label()};
   } else if (out_link != kNoLink) {
     downstream = downstream::PathSent{{{out_link}}};
     contention_.add_unconfirmed(out_link, path);

@@ -13,6 +13,8 @@ class TransitRouter {
   // finds no route. This router is at the bottleneck, where the ledger is exact, and saves a round trip to
   // the head-end.
   virtual bool route_detour(PathMessage& path) = 0;
+  // Of the direction of the own `link` that arrives here. Returns kMaxMbps if the TED lacks it.
+  [[nodiscard]] virtual Mbps get_incoming_reservable_mbps(LinkId link) const = 0;
   // Of the whole route of `path`, by the declared delays.
   [[nodiscard]] virtual Duration estimate_round_trip(const PathMessage& path) const = 0;
 };

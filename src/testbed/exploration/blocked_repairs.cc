@@ -105,7 +105,7 @@ class BlockedRepairs {
                            &TopologyRouter::name);
     std::uint64_t count = 0;
     for (auto& status : query_routers(network_.get_simulator(), &RouterAccess::fetch_status, routers)) {
-      count += status ? status->counters["repairs_refused"] : 0;
+      count += status ? status->counters["repairs_rerouted"] : 0;
     }
     return count;
   }

@@ -129,7 +129,7 @@ TEST_F(Repair, TriesAnotherBypassAfterARefusal) {
   run_for(15ms);
 
   EXPECT_EQ(get_path("a/t"), over_y);
-  EXPECT_EQ(get_counter("c", "repairs_refused"), 1);
+  EXPECT_EQ(get_counter("x", "repairs_rerouted") + get_counter("e", "repairs_rerouted"), 1);
   EXPECT_EQ(get_link("xe").reserved_mbps, 0);
   EXPECT_EQ(get_counter("a", "setup_attempts"), 1);
 }
@@ -142,7 +142,7 @@ TEST_F(Repair, MergePointWithoutABypassTellsTheUpstreamRouterAtOnce) {
   cut_link("cd");
   run_for(25ms);
 
-  EXPECT_EQ(get_counter("e", "repairs_abandoned"), 1);
+  EXPECT_EQ(get_counter("x", "repairs_abandoned") + get_counter("y", "repairs_abandoned"), 1);
   EXPECT_FALSE(get_tunnel("a/t").is_up);
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
 }

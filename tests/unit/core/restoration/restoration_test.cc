@@ -79,8 +79,7 @@ class RestorationTest : public testing::Test {
 
   void refuse_bypass(const std::string& name, ReasonCode reason = ReasonCode::kInsufficientBandwidth) {
     wire::SignalingBatch batch;
-    encode_message(RepairErrMessage{path.lsp, 0, reason, path.head_end, make_link_id(name)},
-                   *batch.add_repair_errors());
+    encode_message(RepairErrMessage{path.lsp, 0, reason}, *batch.add_repair_errors());
     signaling.handle_batch(make_link_id(name), batch);
   }
 
@@ -112,9 +111,9 @@ class RestorationTest : public testing::Test {
   Restoration restoration{context, settings, ted, signaling, plans, datagrams};
 };
 
-TEST_F(RestorationTest, SearchesAnotherBypassAfterEachRefusalUntilTheAttemptsAreExhausted) {
+TEST_F(RestorationTest, SearchesAnotherBypassAfterEachRefusalUntilEveryLinkIsFull) {
   cut_link();
-  for (const std::string link : {"link1", "link2", "link3", "link4"}) {
+  for (const std::string link : {"link1", "link2", "link3", "link4", "link5"}) {
     ASSERT_EQ(run_restoration(), link);
     refuse_bypass(link);
   }

@@ -33,7 +33,7 @@ TEST_F(HopTableTest, LinkIndexFollowsTheStates) {
   EXPECT_EQ(eastbound.get_out_label(), 0);
 
   hops.set_downstream(eastbound, downstream::Bound{{north}, 200});
-  hops.set_upstream(eastbound, upstream::Detached{west});
+  hops.set_upstream(eastbound, upstream::Detached{.lost_link = west});
   hops.erase(westbound);
   EXPECT_THAT(hops.list_labels(north), ElementsAre(eastbound.in_label));
   EXPECT_THAT(hops.list_labels(west), IsEmpty());
@@ -42,7 +42,7 @@ TEST_F(HopTableTest, LinkIndexFollowsTheStates) {
 
 TEST_F(HopTableTest, DetachedHopIsNotTakenForTheHeadEnd) {
   Hop& hop = insert_hop(upstream::Bound{west}, downstream::TailEnd{});
-  hops.set_upstream(hop, upstream::Detached{west});
+  hops.set_upstream(hop, upstream::Detached{.lost_link = west});
   EXPECT_EQ(hops.find_at_head_end(hop.path.lsp), nullptr);
   EXPECT_EQ(hops.find_by_in_link(hop.path.lsp, west), nullptr);
 }

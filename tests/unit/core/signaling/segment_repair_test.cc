@@ -68,8 +68,8 @@ class SegmentRepairTest : public testing::Test {
     }
   }
 
-  // Continues the next Detached hop of `router` over `bypass` from b to d, whose links take `round_trip`.
-  void splice_next_hop(char router, const std::vector<std::string>& bypass, Duration round_trip = {}) {
+  // Continues the next Detached hop of `router` over `bypass` from b to d.
+  void splice_next_hop(char router, const std::vector<std::string>& bypass) {
     advance_time({});
     Hop* hop = get_repair(router).find_detached_hop(detached_hops.at(router).at(0));
     detached_hops.at(router).pop_front();
@@ -77,14 +77,16 @@ class SegmentRepairTest : public testing::Test {
     Route route = make_route(bypass);
     route.insert(route.begin(), make_link_id("ab"));
     route.push_back(make_link_id("de"));
-    get_repair(router).splice_hop(
-        *hop, {.lsp = hop->path.lsp,
-               .route = route,
-               .branch_index = 1,
-               .merge_index = static_cast<std::uint32_t>(route.size() - 1),
-               .age_limit = AgeLimit::compute_for_tail_end(route.size(), round_trip).extend({}),
-               .lost_index = 1,
-               .lost_link = make_link_id("bc")});
+    get_repair(router).splice_hop(*hop,
+                                  {.lsp = hop->path.lsp,
+                                   .route = route,
+                                   .merge_index = static_cast<std::uint32_t>(route.size() - 1),
+                                   .age_limit = AgeLimit::compute_for_tail_end(route.size(), {}).extend({}),
+                                   .context = {make_route({"ab", "bc"})}});
+  }
+
+  DetachCause get_detach_cause(char router, LspId lsp) {
+    return find_hop(router, lsp)->find_state<upstream::Detached>()->cause;
   }
 
   void make_late(char router) {
@@ -140,7 +142,7 @@ TEST_F(SegmentRepairTest, HopsPassThroughTheStatesOfOneRepair) {
   EXPECT_EQ(get_repair('b').get_next_deadline(), kNever);
 }
 
-TEST_F(SegmentRepairTest, RefusalDetachesTheMergePointWithItsOldRoute) {
+TEST_F(SegmentRepairTest, RefusalDetachesOnlyTheHopBeforeItWhichMayMergeFurtherDownstream) {
   const LspId lsp = add_lsp("t", 100);
   cut_link("bc");
   routers.at('b').ledger.set_admission_limit(make_link_id("bx"), 99);
@@ -148,23 +150,46 @@ TEST_F(SegmentRepairTest, RefusalDetachesTheMergePointWithItsOldRoute) {
   EXPECT_THAT(deliver_all(), IsEmpty());
   advance_time({});
 
-  EXPECT_EQ(detached_hops.at('d').at(0).refusal.value().link, make_link_id("bx"));
-  EXPECT_EQ(find_hop('d', lsp)->path.explicit_route, make_route({"ab", "bc", "cd", "de"}));
-  EXPECT_THAT(list_reserved_directions(), ElementsAre("ab", "de"));
+  EXPECT_EQ(get_detach_cause('x', lsp), DetachCause::kBypassBlocked);
+  EXPECT_EQ(detached_hops.at('x').at(0).full_link.link, make_link_id("bx"));
+  EXPECT_EQ(detached_hops.at('x').at(0).full_link.free_mbps, 99);
+  EXPECT_EQ(find_hop('x', lsp)->find_state<upstream::Detached>()->context->old_route,
+            make_route({"ab", "bc"}));
+  EXPECT_THAT(list_reserved_directions(), ElementsAre("ab", "xd", "de"));
 
-  splice_next_hop('d', {"bd"});
-  EXPECT_EQ(find_hop('d', lsp)->find_merge()->attempt_count, 2);
+  splice_next_hop('x', {"bd"});
   EXPECT_EQ(std::get<RepairedMessage>(deliver_all().at(0)).route, make_route({"ab", "bd", "de"}));
+  EXPECT_THAT(list_reserved_directions(), ElementsAre("ab", "bd", "de"));
 }
 
-TEST_F(SegmentRepairTest, MergePointWaitsForTheRoundTripOfItsBypass) {
+TEST_F(SegmentRepairTest, HopsOfAFullIncomingLinkBlockABypassWithoutARefusal) {
+  routers.at('b').signaling.start_setup({.lsp = {make_tunnel_id(make_router_id("b"), "filler"), 1},
+                                         .name = {"b", "filler"},
+                                         .tail_end = make_router_id("x"),
+                                         .bandwidth_mbps = 450,
+                                         .explicit_route = make_route({"bx"})});
   const LspId lsp = add_lsp("t", 100);
   cut_link("bc");
-  splice_next_hop('c', {"bx", "xd"}, 300ms);
+  splice_next_hop('c', {"bx", "xd"});
   deliver('c', "cd");
-  advance_time(490ms);
+  deliver('d', "xd");
+
+  EXPECT_EQ(get_detach_cause('x', lsp), DetachCause::kBypassBlocked);
+  EXPECT_FALSE(deliver('x', "bx"));
+}
+
+TEST_F(SegmentRepairTest, HopsOfABypassAreMergingUntilTheRouteUpdateOfTheBranchPoint) {
+  const LspId lsp = add_lsp("t", 100);
+  cut_link("bc");
+  splice_next_hop('c', {"bx", "xd"});
+  deliver_all();
+  advance_time(190ms);
+  deliver_all();
+  EXPECT_TRUE(has_state<upstream::Merging>('x', lsp));
   EXPECT_TRUE(has_state<upstream::Merging>('d', lsp));
   advance_time(10ms);
+  deliver_all();
+  EXPECT_FALSE(has_state<upstream::Merging>('x', lsp));
   EXPECT_FALSE(has_state<upstream::Merging>('d', lsp));
 }
 
@@ -179,12 +204,11 @@ TEST_F(SegmentRepairTest, LateRoutersWaitForTheBatchesOfOthers) {
   EXPECT_TRUE(has_state<upstream::Merging>('d', lsp));
   EXPECT_TRUE(has_state<downstream::Broken>('b', lsp));
   advance_time(kMaxEvidenceAge - 990ms);
-  EXPECT_FALSE(has_state<upstream::Merging>('d', lsp));
   EXPECT_EQ(find_hop('b', lsp), nullptr);
 }
 
 TEST_F(SegmentRepairTest, BrokenHopFailsAfterItsTimeoutAndALateRepairLeaksNothing) {
-  add_lsp("t", 100);
+  const LspId lsp = add_lsp("t", 100);
   routers.at('b').transit_router.round_trip = 50ms;
   cut_link("bc");
   advance_time(240ms);
@@ -195,8 +219,8 @@ TEST_F(SegmentRepairTest, BrokenHopFailsAfterItsTimeoutAndALateRepairLeaksNothin
   splice_next_hop('c', {"bx", "xd"});
   EXPECT_THAT(deliver_all(), IsEmpty());
   advance_time({});
-  EXPECT_EQ(detached_hops.at('d').at(0).refusal.value().reason, ReasonCode::kUnreachable);
-  get_repair('d').abandon_hop(*get_repair('d').find_detached_hop(detached_hops.at('d').at(0)));
+  EXPECT_EQ(get_detach_cause('b', lsp), DetachCause::kPrefixLost);
+  get_repair('b').abandon_hop(*get_repair('b').find_detached_hop(detached_hops.at('b').at(0)));
   deliver_all();
   EXPECT_THAT(list_reserved_directions(), IsEmpty());
 }

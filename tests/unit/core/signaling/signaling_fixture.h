@@ -11,6 +11,7 @@ namespace pomona {
 class FakeTransitRouter : public TransitRouter {
  public:
   bool route_detour(PathMessage& /*path*/) override { return false; }
+  [[nodiscard]] Mbps get_incoming_reservable_mbps(LinkId /*link*/) const override { return 500; }
   [[nodiscard]] Duration estimate_round_trip(const PathMessage& /*path*/) const override {
     return round_trip;
   }

@@ -64,6 +64,7 @@ class HeadEndFixture : public testing::Test, TransitRouter {
 
  private:
   bool route_detour(PathMessage& /*path*/) override { return false; }
+  [[nodiscard]] Mbps get_incoming_reservable_mbps(LinkId /*link*/) const override { return kMaxMbps; }
   [[nodiscard]] Duration estimate_round_trip(const PathMessage& /*path*/) const override { return {}; }
 };
 

@@ -1,0 +1,249 @@
+#include "core/restoration/bypass_router.h"
+
+#include <algorithm>
+
+#include "core/signaling/message_codec.h"
+
+namespace pomona {
+namespace {
+
+// Routers whose views differ could pass a repair back and forth.
+constexpr std::uint32_t kMaxSearchCount = 16;
+constexpr WorkUnits kSearchedRepairUnits = 4;
+
+// Returns what the repair of the Detached `hop` starts from.
+RepairContext make_context(const Hop& hop) {
+  const auto& detached = *hop.find_state<upstream::Detached>();
+  if (detached.lost_link == kNoLink) {
+    return *detached.context;
+  }
+  const auto route = hop.get_upstream_route();
+  return {.old_route = {route.begin(), route.end()},
+          .earlier_lost_link = detached.context ? detached.context->old_route.back() : kNoLink};
+}
+
+}  // namespace
+
+BypassRouter::BypassRouter(Context& context, const RouterSettings& settings, TeDatabase& ted,
+                           Signaling& signaling)
+    : context_(context),
+      settings_(settings),
+      ted_(ted),
+      signaling_(signaling),
+      repair_(signaling.get_segment_repair()),
+      full_links_(context),
+      tree_(context.budget) {}
+
+void BypassRouter::fill_status(StatusView& status) const {
+  status.counters["repairs_searched"] = searched_count_;
+  status.counters["repairs_rerouted"] = rerouted_count_;
+  status.counters["repairs_abandoned"] = abandoned_count_;
+}
+
+void BypassRouter::add_hop(const DetachedHop& detached) {
+  const Graph& graph = ted_.get_graph();
+  if (const EdgeIndex edge = graph.find_edge(ted_.get_own_node(), detached.full_link.link); edge != kNoEdge) {
+    full_links_.record_link(graph.get_node(graph.get_edge(edge).to).id, detached.full_link.link,
+                            detached.full_link.free_mbps);
+  }
+  if (const Hop* hop = repair_.find_detached_hop(detached)) {
+    queue_.push({hop->path.priority, hop->path.bandwidth_mbps, detached});
+  }
+}
+
+void BypassRouter::route_queued_hops() {
+  full_links_.update_ted(ted_);
+  update_incoming_edges();
+  tree_.begin_searches(ted_.get_bandwidth(), excluded_edges_, context_.now.monotonic);
+  for (WorkShare share(context_.budget, kSearchedRepairUnits); !queue_.empty() && share.take_step();
+       queue_.pop()) {
+    if (Hop* hop = repair_.find_detached_hop(queue_.top().detached)) {
+      route_hop(*hop);
+    }
+  }
+}
+
+// The hops that arrive on a link show what its owner has reserved, long before any record does.
+void BypassRouter::update_incoming_edges() {
+  const Graph& graph = ted_.get_graph();
+  for (const EdgeIndex own_edge : graph.get_node(ted_.get_own_node()).out_edges) {
+    if (const Edge& edge = graph.get_edge(own_edge); edge.is_usable) {
+      const LinkId link = graph.get_details(own_edge).link;
+      const RouterId owner = graph.get_node(edge.to).id;
+      ted_.record_report(
+          owner, link,
+          std::min(repair_.estimate_incoming_free_mbps(link), full_links_.get_max_free_mbps(owner, link)));
+    }
+  }
+}
+
+void BypassRouter::route_hop(Hop& hop) {
+  const PathMessage& message = hop.path;
+  const auto& detached = *hop.find_state<upstream::Detached>();
+  RepairContext context = make_context(hop);
+  const std::optional<BrokenPath> path = resolve_path(hop, context.old_route);
+  if (!path || !settings_.restoration.detours || detached.cause == DetachCause::kPrefixLost ||
+      context.search_count >= kMaxSearchCount) {
+    abandon_lsp(hop, std::nullopt);
+    return;
+  }
+  const auto suffix = std::span(path->edges).subspan(path->gap_index + 1);
+  if (std::ranges::any_of(suffix, [this](EdgeIndex edge) { return ted_.has_failed(edge); })) {
+    repair_.abandon_hop(hop);  // The router beyond that failure repairs the LSP.
+    return;
+  }
+  std::optional<Bypass> bypass = tree_.find_bypass(*path, message.bandwidth_mbps);
+  if (!bypass && !tree_.has_last_resort()) {
+    // If full links enclose this router, the first router of the suffix beyond them may have a bypass.
+    const auto nodes = std::span(path->nodes).subspan(path->gap_index + 1);
+    const auto node = std::ranges::find_if_not(nodes, std::bind_front(&BypassTree::is_reached, &tree_));
+    node == nodes.end() ? abandon_lsp(hop, std::nullopt)
+                        : pass_search(hop, std::move(context), node - nodes.begin());
+    return;
+  }
+  if (!bypass ||
+      !meets_constraints(ted_.get_bandwidth(), message.constraints.get(), bypass->apply(path->edges))) {
+    bypass = search_exactly(message, *path);
+  }
+  if (!bypass) {
+    abandon_lsp(hop, std::nullopt);
+    return;
+  }
+  ted_.assume_reserved(bypass->edges, message.bandwidth_mbps);
+  ++(detached.cause == DetachCause::kBypassBlocked ? rerouted_count_ : searched_count_);
+  ++context.search_count;
+  Route route(context.old_route.begin(), context.old_route.begin() + bypass->branch_index);
+  std::ranges::copy(ted_.make_route(bypass->edges), std::back_inserter(route));
+  start_repair(hop, {.route = std::move(route), .context = std::move(context)},
+               path->edges.size() - bypass->merge_index, measure_repair(ted_, path->edges, *bypass));
+}
+
+// The prefix ends at the first failure, and before any router that now lies downstream.
+std::optional<BrokenPath> BypassRouter::resolve_path(const Hop& hop, const Route& old_route) const {
+  const Graph& graph = ted_.get_graph();
+  const auto links = hop.get_downstream_route();
+  const EdgeList suffix =
+      ted_.resolve_route(graph.get_node(ted_.get_own_node()).id, {links.begin(), links.end()});
+  NodeList suffix_nodes{ted_.get_own_node()};
+  for (const EdgeIndex edge : suffix) {
+    suffix_nodes.push_back(graph.get_edge(edge).to);
+  }
+  BrokenPath path{.nodes = {graph.find_node(hop.path.head_end)}};
+  if (suffix.size() != links.size() || path.nodes.front() == kNoNode ||
+      std::ranges::count(suffix_nodes, path.nodes.front()) > 0) {
+    return std::nullopt;
+  }
+  for (const EdgeIndex edge :
+       ted_.resolve_route(hop.path.head_end, {old_route.begin(), old_route.end() - 1})) {
+    if (is_lost(edge) || std::ranges::count(suffix_nodes, graph.get_edge(edge).to) > 0) {
+      break;
+    }
+    path.edges.push_back(edge);
+    path.nodes.push_back(graph.get_edge(edge).to);
+  }
+  path.gap_index = static_cast<std::uint32_t>(path.edges.size());
+  path.edges.push_back(kNoEdge);
+  path.edges.insert(path.edges.end(), suffix.begin(), suffix.end());
+  path.nodes.insert(path.nodes.end(), suffix_nodes.begin(), suffix_nodes.end());
+  return path;
+}
+
+bool BypassRouter::is_lost(EdgeIndex edge) const {
+  return ted_.is_suspect(edge) || ted_.is_suspect(ted_.get_graph().get_edge(edge).reverse) ||
+         std::ranges::binary_search(excluded_edges_, edge);
+}
+
+// This search obeys the constraints, and takes a drain or a congested link as a last resort.
+std::optional<Bypass> BypassRouter::search_exactly(const PathMessage& message, const BrokenPath& path) {
+  return find_bypass(ted_.get_finder(), ted_.get_bandwidth(),
+                     {.bandwidth_mbps = message.bandwidth_mbps,
+                      .priority = message.priority,
+                      .constraints = message.constraints.get(),
+                      .excluded_edges = excluded_edges_},
+                     path);
+}
+
+void BypassRouter::pass_search(Hop& hop, RepairContext context, std::size_t link_count) {
+  repair_.splice_hop(hop, {.lsp = hop.path.lsp,
+                           .route = hop.path.explicit_route,
+                           .merge_index = static_cast<std::uint32_t>(hop.path.hop_index + link_count),
+                           .needs_search = true,
+                           .context = std::move(context)});
+}
+
+void BypassRouter::start_planned_repair(Hop& hop, const Bypass& bypass, RepairDelays delays) {
+  const Route& old_route = hop.path.explicit_route;
+  Route route;
+  route.reserve(old_route.size() + bypass.edges.size());
+  route.assign(old_route.begin(), old_route.begin() + bypass.branch_index);
+  for (const EdgeIndex edge : bypass.edges) {
+    route.push_back(ted_.get_graph().get_details(edge).link);
+  }
+  start_repair(hop, {.route = std::move(route), .is_planned = true, .context = make_context(hop)},
+               old_route.size() - bypass.merge_index, delays);
+}
+
+void BypassRouter::start_repair(Hop& hop, SpliceMessage splice, std::size_t suffix_size,
+                                RepairDelays delays) {
+  if (splice.route.size() + suffix_size > kMaxHopCount) {
+    abandon_lsp(hop, std::nullopt);
+    return;
+  }
+  splice.lsp = hop.path.lsp;
+  splice.merge_index = static_cast<std::uint32_t>(splice.route.size());
+  std::ranges::copy(hop.get_downstream_route().last(suffix_size), std::back_inserter(splice.route));
+  splice.age_limit = AgeLimit::compute_for_tail_end(splice.route.size(),
+                                                    2 * delays.total + compute_undeclared_round_trip(hop))
+                         .extend(2 * delays.suffix, static_cast<Duration::rep>(suffix_size));
+  repair_.splice_hop(hop, std::move(splice));
+}
+
+// The age limit of a hop reflects the measured round trip from the head-end.
+Duration BypassRouter::compute_undeclared_round_trip(const Hop& hop) const {
+  const PathMessage& path = hop.path;
+  const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
+  if (edges.size() < path.hop_index) {
+    return {};
+  }
+  return kTargetEvidenceAge -
+         signaling_.get_evidence()
+             .get_limit(hop.in_label)
+             .extend(2 * ted_.measure_path(std::span(edges).first(path.hop_index)).delay, path.hop_index)
+             .age;
+}
+
+// The router before each failure may be waiting: a hop that has lost its bypass does not know whether its
+// RepairResv has arrived, and a suffix may not know that an earlier failure has been repaired.
+void BypassRouter::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {
+  ++abandoned_count_;
+  const Graph& graph = ted_.get_graph();
+  const auto notify_waiting_routers = [&](const Route& route) {
+    const EdgeList edges = ted_.resolve_route(hop.path.head_end, route);
+    bool was_lost = false;
+    for (std::size_t index = 0; index < edges.size(); ++index) {
+      const bool is_edge_lost = index + 1 == route.size() || is_lost(edges[index]);
+      if (!std::exchange(was_lost, is_edge_lost) && is_edge_lost) {
+        const RouterId router = graph.get_node(graph.get_edge(edges[index]).from).id;
+        wire::AbandonedLsps::Lsp& entry = *abandoned_lsps_[router].mutable_abandoned()->add_lsps();
+        encode_lsp(hop.path.lsp, entry);
+        encode_planned_route(planned_route, entry);
+      }
+    }
+  };
+  const auto& detached = *hop.find_state<upstream::Detached>();
+  if (detached.context) {
+    notify_waiting_routers(detached.context->old_route);
+  }
+  if (detached.lost_link != kNoLink) {
+    notify_waiting_routers(make_context(hop).old_route);
+  }
+  repair_.abandon_hop(hop);
+}
+
+void BypassRouter::send_abandoned_lsps() {
+  for (const auto& [router, payload] : std::exchange(abandoned_lsps_, {})) {
+    ted_.send_datagram(router, payload);
+  }
+}
+
+}  // namespace pomona
