@@ -36,9 +36,10 @@ EdgeIndex Graph::find_edge(NodeIndex from, LinkId link) const {
   if (from == kNoNode) {
     return kNoEdge;
   }
-  const std::vector<EdgeIndex>& edges = nodes_[from].out_edges;
-  const auto match = std::ranges::find(edges, link, [this](EdgeIndex edge) { return details_[edge].link; });
-  return match == edges.end() ? kNoEdge : *match;
+  const Node& node = nodes_[from];
+  __builtin_prefetch(node.out_edges.data());
+  const auto match = std::ranges::find(node.out_links, link);
+  return match == node.out_links.end() ? kNoEdge : node.out_edges[match - node.out_links.begin()];
 }
 
 EdgeRef Graph::make_edge_ref(EdgeIndex edge) const {
@@ -128,6 +129,9 @@ NodeIndex Graph::set_router(std::string_view name, std::span<const AdvertisedLin
     needs_indexing[edges.size() - 1] = structure_version_ != old_version;
   }
   if (edges != nodes_[node].out_edges) {
+    nodes_[node].out_links.resize(edges.size());
+    std::ranges::transform(edges, nodes_[node].out_links.begin(),
+                           [this](EdgeIndex edge) { return details_[edge].link; });
     for (const EdgeIndex old_edge : std::exchange(nodes_[node].out_edges, edges)) {
       if (std::ranges::find(edges, old_edge) == edges.end()) {
         remove_edge(old_edge);
@@ -161,6 +165,7 @@ NodeIndex Graph::set_router(std::string_view name, std::span<const AdvertisedLin
 }
 
 void Graph::remove_router(NodeIndex node) {
+  nodes_[node].out_links.clear();
   for (const EdgeIndex edge : std::exchange(nodes_[node].out_edges, {})) {
     remove_edge(edge);
   }

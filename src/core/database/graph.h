@@ -75,6 +75,7 @@ struct EdgeDetails {
 struct Node {
   RouterId id{};
   std::vector<EdgeIndex> out_edges;  // Every configured link, usable or not, in the order of the record.
+  std::vector<LinkId> out_links;     // Those of `out_edges`, so that a lookup reads no EdgeDetails.
   bool is_drained = false;           // The router is a last resort for transit.
   std::uint32_t restart_count = 0;   // How often the incarnation of its topology record has changed.
 };
