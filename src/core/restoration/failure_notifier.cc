@@ -10,16 +10,28 @@ void FailureNotifier::handle_adjacency_down(LinkId link) {
   const EdgeIndex edge = ted_.get_graph().find_edge(ted_.get_own_node(), link);
   if (edge != kNoEdge && ted_.get_graph().get_edge(edge).is_usable) {
     ted_.record_failure(edge);
-    forward_failure(edge, link);
+    forward_failure(edge, kNoNode);
   }
 }
 
 void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link) {
+  EdgeList forwarded_edges;
+  EdgeList failed_edges;
   for (const wire::FailureNotification& notification : frame.failures()) {
     if (const EdgeIndex edge = find_failed_edge(notification); edge != kNoEdge) {
-      ted_.record_failure(edge);
-      forward_failure(edge, arrival_link);
+      failed_edges.push_back(edge);
+      if (!is_explained(edge)) {
+        forwarded_edges.push_back(edge);
+      }
     }
+  }
+  for (const EdgeIndex edge : failed_edges) {
+    ted_.record_failure(edge);
+  }
+  const Graph& graph = ted_.get_graph();
+  for (const EdgeIndex edge : forwarded_edges) {
+    const EdgeIndex arrival_edge = graph.find_edge(ted_.get_own_node(), arrival_link);
+    forward_failure(edge, arrival_edge != kNoEdge ? graph.get_edge(arrival_edge).to : kNoNode);
   }
   for (const wire::FailureNotification& notification : frame.known_failures()) {
     if (const EdgeIndex edge = find_failed_edge(notification); edge != kNoEdge) {
@@ -108,23 +120,61 @@ std::vector<NodeIndex> FailureNotifier::list_receivers(EdgeIndex edge) {
   return receivers;
 }
 
-void FailureNotifier::forward_failure(EdgeIndex edge, LinkId arrival_link) {
+// The failures that have settled this router's diagnosis settle that of its receivers too.
+bool FailureNotifier::is_explained(EdgeIndex edge) {
+  const bool is_certain = ted_.get_diagnosis().evidence_deadline == TimePoint();
+  return is_certain && (ted_.is_suspect(edge) || ted_.is_suspect(ted_.get_graph().get_edge(edge).reverse));
+}
+
+// Whether `sender` has notified `receiver` itself or, if that is in another site than this router, its site.
+bool FailureNotifier::is_covered(NodeIndex receiver, NodeIndex sender) {
+  const Graph& graph = ted_.get_graph();
+  SrlgIndex& index = ted_.get_srlg_index();
+  const NodeIndex own_node = ted_.get_own_node();
+  const bool is_in_own_site = index.share_site(receiver, own_node);
+  if (is_in_own_site && !index.share_site(sender, own_node)) {
+    return false;
+  }
+  const auto reaches_receiver = [&](NodeIndex node) {
+    return is_in_own_site ? node == receiver : index.share_site(node, receiver);
+  };
+  return reaches_receiver(sender) ||
+         std::ranges::any_of(graph.get_node(sender).out_edges, [&](EdgeIndex edge) {
+           return reaches_receiver(graph.get_edge(edge).to) && graph.get_edge(edge).is_usable &&
+                  !ted_.has_failed(edge);
+         });
+}
+
+// Sends on one link to each router of the own site, and to each other site. `sender` is kNoNode for an own
+// link.
+void FailureNotifier::forward_failure(EdgeIndex edge, NodeIndex sender) {
   const Graph& graph = ted_.get_graph();
   const std::uint64_t adjacency_id = graph.get_details(edge).adjacency_id;
   if (std::exchange(forwarded_adjacency_ids_[edge], adjacency_id) == adjacency_id) {
     return;
   }
   SrlgIndex& index = ted_.get_srlg_index();
-  std::vector<NodeIndex> ends = list_receivers(edge);
-  std::ranges::sort(ends);
-  ends.erase(std::ranges::unique(ends).begin(), ends.end());
-  const wire::FailureNotification notification = make_notification(edge);
-  for (const EdgeIndex own_edge : graph.get_node(ted_.get_own_node()).out_edges) {
-    const LinkId link = graph.get_details(own_edge).link;
+  const NodeIndex own_node = ted_.get_own_node();
+  std::vector<NodeIndex> receivers = list_receivers(edge);
+  std::ranges::sort(receivers);
+  receivers.erase(std::ranges::unique(receivers).begin(), receivers.end());
+  std::vector<EdgeIndex> own_edges = graph.get_node(own_node).out_edges;
+  // After a silent cut, another link of the same conduit may only seem to be up.
+  const std::span<const GroupId> srlgs = graph.get_srlgs(edge);
+  std::ranges::stable_sort(own_edges, {}, [&](EdgeIndex own_edge) {
+    return std::pair(std::ranges::find_first_of(srlgs, graph.get_srlgs(own_edge)) != srlgs.end(),
+                     graph.get_edge(own_edge).delay_us);
+  });
+  std::vector<NodeIndex> notified;
+  for (const EdgeIndex own_edge : own_edges) {
     const NodeIndex neighbor = graph.get_edge(own_edge).to;
-    if (link != arrival_link && graph.get_edge(own_edge).is_usable && !ted_.has_failed(own_edge) &&
-        std::ranges::any_of(ends, [&](NodeIndex end) { return index.share_site(end, neighbor); })) {
-      pending_[link].push_back(notification);
+    const auto shares_site = [&](NodeIndex node) { return index.share_site(node, neighbor); };
+    const bool is_notified = shares_site(own_node) ? std::ranges::count(notified, neighbor) > 0
+                                                   : std::ranges::any_of(notified, shares_site);
+    if (graph.get_edge(own_edge).is_usable && !is_notified && !ted_.has_failed(own_edge) &&
+        std::ranges::any_of(receivers, shares_site) && (sender == kNoNode || !is_covered(neighbor, sender))) {
+      notified.push_back(neighbor);
+      pending_[graph.get_details(own_edge).link].push_back(make_notification(edge));
     }
   }
 }

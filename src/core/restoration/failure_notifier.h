@@ -28,7 +28,9 @@ class FailureNotifier {
   [[nodiscard]] EdgeIndex find_failed_edge(const wire::FailureNotification& notification) const;
   [[nodiscard]] wire::FailureNotification make_notification(EdgeIndex edge) const;
   [[nodiscard]] std::vector<NodeIndex> list_receivers(EdgeIndex edge);
-  void forward_failure(EdgeIndex edge, LinkId arrival_link);
+  [[nodiscard]] bool is_explained(EdgeIndex edge);
+  [[nodiscard]] bool is_covered(NodeIndex receiver, NodeIndex sender);
+  void forward_failure(EdgeIndex edge, NodeIndex sender);
 
   TeDatabase& ted_;
   absl::flat_hash_map<LinkId, std::vector<wire::FailureNotification>> pending_;
