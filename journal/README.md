@@ -25,6 +25,7 @@ Each entry records a design decision: the problem, the options with their number
 | [repair-races](repair-races.md) | How does a segment repair survive a second failure? |
 | [hop-states](hop-states.md) | Which states does a hop have, and who ends the wait for a repair? |
 | [path-search](path-search.md) | Which search is fast enough for a restoration? |
+| [head-end-waits](head-end-waits.md) | How long does a head-end wait, and when does it shorten a repaired path? |
 | [competing-setups](competing-setups.md) | Which of two setups wins, and when may one preempt? |
 | [needless-refusals](needless-refusals.md) | Why did an overloaded network refuse requests that fit? |
 | [congestion](congestion.md) | Which tunnels leave a congested link? |

@@ -66,7 +66,9 @@ Further such timings are likely, at about one table in 3,500. Without the real r
 
 **Open: seed 61,604.** A down tunnel returns with its saved request just before its own decrease, and preempts. The victim takes a long detour, which leaves a later row
 no bandwidth, and the dry run calls that row certain. Letting the restoration go first in half of the runs did not make the row uncertain, so that change was dropped.
-`KnownSeedDryRuns.StillMissTheDetourOfAVictim` expects the failure.
+That seed no longer has this timing.
+
+When requests behind a cut of full links got [short waits](head-end-waits.md), 3 of about 2,000 tables had a wrong certain row. The model now gives those requests their verdicts first.
 
 ## The nominal order
 

@@ -180,6 +180,14 @@ void RequestModel::run_pending_requests() {
   };
   run_->phase = Phase::kUnreserved;
   run_events(is_answered);
+  // Unless links have just returned, a request behind a cut of full links waits for no record.
+  if (!is_answered() && (is_nominal() || head_ends_.draw_fraction() < 0.6)) {
+    run_->shortens_bounded_waits = !is_nominal() && head_ends_.draw_fraction() < 0.5;
+    run_phase(Phase::kPreemption);
+    run_phase(Phase::kDeadline);
+    run_->shortens_bounded_waits.reset();
+    run_->phase = Phase::kUnreserved;
+  }
   // A head-end waits with such a request until every down tunnel has learned of the releases so far.
   if (run_->lag == Lag::kMovesAndRestorations && std::ranges::any_of(run_->pending_requests, can_ever_fit)) {
     set_lag(Lag::kMoves);
@@ -199,6 +207,15 @@ void RequestModel::run_pending_requests() {
   if (is_nominal() || head_ends_.draw_fraction() >= run_->lag_probability) {
     run_events();
   }
+}
+
+RequestModel::Phase RequestModel::get_phase(const ModelTunnel& request, bool is_restore) const {
+  const Constraints& constraints = request.view->spec.constraints;
+  const bool is_waiting =
+      run_->shortens_bounded_waits &&
+      (is_restore || !request.partners.empty() || !constraints.explicit_hops.empty() ||
+       ((constraints.max_delay || constraints.max_hops) && !*run_->shortens_bounded_waits));
+  return is_waiting ? Phase::kUnreserved : run_->phase;
 }
 
 void RequestModel::run_phase(Phase phase) {
@@ -363,6 +380,7 @@ std::optional<Reply> RequestModel::search_path(TunnelIndex index, const PendingR
   const bool was_saved = tunnel.is_saved;
   const ModelTunnel request = model_.resolve_request(index, *pending.view);
   const ModelSetup setup{index, restore ? SetupKind::kBackupRequest : SetupKind::kRequest, &request};
+  const Phase phase = get_phase(request, restore.has_value());
   const bool has_backup_path = restore && !restore->path.empty();
   const std::vector<EdgeIndex> old_edges = tunnel.edges;
   const bool may_keep_path = spec.bandwidth_mbps <= tunnel.view->spec.bandwidth_mbps;
@@ -372,12 +390,12 @@ std::optional<Reply> RequestModel::search_path(TunnelIndex index, const PendingR
                       : std::vector<EdgeIndex>();
   if (head_ends_.signal_suggestion(setup, suggestion, /*allows_drained=*/has_backup_path) ||
       head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly) ||
-      (run_->phase != Phase::kUnreserved && spec.priority < kLowestPriority &&
+      (phase != Phase::kUnreserved && spec.priority < kLowestPriority &&
        head_ends_.set_up_path(setup, AdmissionLevel::kPreempt))) {
     if (!may_keep_path || tunnel.edges != old_edges) {
       run_->admitted_tunnels.push_back(index);
     }
-  } else if (run_->phase != Phase::kDeadline) {
+  } else if (phase != Phase::kDeadline) {
     return std::nullopt;
   } else if (Reason reason = explain_failure(setup); restore) {
     pending.view->reason = std::move(reason);

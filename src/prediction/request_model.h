@@ -75,6 +75,7 @@ class RequestModel {
   // Returns the requests that must wait, because the others may reach max_tunnels.
   std::vector<RouterRequest*> queue_requests(std::span<RouterRequest* const> requests);
   void run_pending_requests();
+  [[nodiscard]] Phase get_phase(const ModelTunnel& request, bool is_restore) const;
   void run_phase(Phase phase);
   void run_events(const std::function<bool()>& is_done = {});
   bool handle_tunnel(TunnelIndex index);
@@ -111,6 +112,8 @@ class RequestModel {
     double lag_probability = 0;
     Lag lag = Lag::kNone;
     Phase phase = Phase::kUnreserved;
+    // If set, `phase` applies only to the requests whose waits are short. True includes those with bounds.
+    std::optional<bool> shortens_bounded_waits;
     std::deque<TunnelView> views;  // The model points to them.
     std::map<std::string, std::ptrdiff_t> count_changes;
     std::map<TunnelIndex, PendingRequest> pending_requests;

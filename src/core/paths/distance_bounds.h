@@ -22,6 +22,10 @@ class DistanceBounds {
   DistanceBounds(const Graph& graph, RouterId home) : graph_(graph), home_(home) {}
 
   void prepare_home_distances();
+  [[nodiscard]] std::uint64_t get_home_distance(NodeIndex node) {
+    prepare_home_distances();
+    return is_current(home_table_) && node != kNoNode ? home_distances_[node] : 0;
+  }
 
   // Makes get_bound() refer to `source`. A search with waypoints also needs get_bound_between().
   void select_source(NodeIndex source, bool has_waypoints);

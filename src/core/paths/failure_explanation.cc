@@ -184,7 +184,8 @@ void explain_exceeded_bound(PathFinder& finder, const BandwidthView& view, const
     }
   }
   if (total > bound) {
-    reason.message += fmt::format("; the least possible is {}", total);
+    reason.message += fmt::format("; the least possible is {}{}", total,
+                                  relaxed.diverse_links.empty() ? "" : " unless its partner moves");
   }
 }
 

@@ -52,6 +52,10 @@ std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQ
   return std::nullopt;
 }
 
+std::uint64_t PathFinder::get_least_metric(NodeIndex node) {
+  return bounds_->get_home_distance(node);
+}
+
 std::uint64_t PathFinder::get_expansion_count() const {
   return search_->get_expansion_count();
 }

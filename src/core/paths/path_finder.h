@@ -34,6 +34,9 @@ class PathFinder {
                                               const RiskSet* discouraged = nullptr,
                                               std::uint64_t max_effort = kMaxSearchEffort);
 
+  // Returns a lower bound on the metric of every path from the home router to `node`, which may be kNoNode.
+  [[nodiscard]] std::uint64_t get_least_metric(NodeIndex node);
+
   [[nodiscard]] std::uint64_t get_search_count() const { return search_count_; }
   // The number of labels that all searches have expanded: their cost, independent of the machine.
   [[nodiscard]] std::uint64_t get_expansion_count() const;

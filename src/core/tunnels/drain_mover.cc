@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "core/paths/best_values.h"
-
 namespace pomona {
 namespace {
 
@@ -113,23 +111,6 @@ std::vector<EdgeIndex> DrainMover::list_drained_edges() const {
   return edges;
 }
 
-// The one-way delay from the router that is farthest from here to the one that is farthest from there.
-Duration DrainMover::estimate_diameter() const {
-  const Graph& graph = ted_.get_graph();
-  NodeIndex farthest = ted_.get_own_node();
-  Duration delay{};
-  for (int sweep = 0; sweep < 2; ++sweep) {
-    auto delays_us = compute_best_values(graph, farthest, 0, [&](std::int64_t delay_us, EdgeIndex edge) {
-      return graph.get_edge(edge).is_usable ? delay_us + graph.get_edge(edge).delay_us : kNotReached;
-    });
-    std::ranges::replace(delays_us, kNotReached, -1);
-    farthest = static_cast<NodeIndex>(std::ranges::max_element(delays_us) - delays_us.begin());
-    delay = Duration(delays_us[farthest]);
-    context_.budget.charge(delays_us.size() * kNodeVisitUnits);
-  }
-  return delay;
-}
-
 void DrainMover::compute_start_times(std::span<const EdgeIndex> drained_edges) {
   // A record may lack a new tunnel. A report may lack one that has left one drained link for another.
   std::array<bool, kLowestPriority> is_reserved{};
@@ -148,7 +129,7 @@ void DrainMover::compute_start_times(std::span<const EdgeIndex> drained_edges) {
     }
   }
   // The last move also needs its record, its Path, its Resv and its teardown.
-  const Duration diameter = estimate_diameter();
+  const Duration diameter = diameter_.get_delay();
   const Duration max_interval =
       (kMaxDrainDelay - 4 * diameter) / std::max<Duration::rep>(std::ranges::count(is_reserved, true), 1);
   const Duration interval =

@@ -26,7 +26,6 @@ class DrainMover : HeadEndPart {
   // `next_check_time_`.
   [[nodiscard]] TimePoint get_start_time(Priority priority);
   [[nodiscard]] std::vector<EdgeIndex> list_drained_edges() const;
-  [[nodiscard]] Duration estimate_diameter() const;
   void compute_start_times(std::span<const EdgeIndex> drained_edges);
 
   SetupQueue& setups_;

@@ -11,6 +11,23 @@ bool is_repair_overdue(const Tunnel& tunnel, TimePoint now) {
   return tunnel.state.find_repair() != nullptr && tunnel.state.find_repair()->deadline <= now;
 }
 
+// Returns the edges of the longest known prefix of `route`. It looks up only the links that `lsp` lacks.
+EdgeList resolve_repaired_route(const Graph& graph, const Lsp& lsp, const Route& route) {
+  EdgeList edges;
+  NodeIndex node = graph.get_edge(lsp.edges.front()).from;
+  for (const LinkId link : route) {
+    const auto index = static_cast<std::size_t>(std::ranges::find(lsp.route, link) - lsp.route.begin());
+    const bool is_kept = index < lsp.edges.size() && graph.get_edge(lsp.edges[index]).from == node;
+    const EdgeIndex edge = is_kept ? lsp.edges[index] : graph.find_edge(node, link);
+    if (edge == kNoEdge) {
+      break;
+    }
+    edges.push_back(edge);
+    node = graph.get_edge(edge).to;
+  }
+  return edges;
+}
+
 }  // namespace
 
 HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& ted, Signaling& signaling,
@@ -20,7 +37,8 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& t
       ted_(ted),
       signaling_(signaling),
       table_(context, settings, ted),
-      part_(context, settings, ted, table_),
+      diameter_(ted.get_graph(), table_.get_own_id(), context.budget),
+      part_(context, settings, ted, table_, diameter_),
       groups_(context, ted),
       queue_(part_),
       hold_down_(part_),
@@ -52,6 +70,7 @@ tl::expected<TunnelView, CommandError> HeadEnd::get_tunnel(std::string_view name
 }
 
 void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
+  diameter_.handle_graph_changes(changes);
   if (!changes.lost_edges.empty()) {
     handle_lost_edges(changes.lost_edges);
     queue_.handle_links_lost();
@@ -156,6 +175,9 @@ void HeadEnd::finish_setup(std::optional<SetupResult> result) {
     moves_.finish_move(std::move(*result));
   } else {
     lifecycle_.activate_lsp(*setup.tunnel, std::move(*setup.lsp), setup.get_policy().cause, setup.trace);
+    if (setup.kind == SetupKind::kRestoration) {
+      moves_.schedule_cleanup(*setup.tunnel, setup.started);
+    }
   }
 }
 
@@ -253,14 +275,17 @@ void HeadEnd::handle_message(RepairedMessage repaired) {
   if (tunnel == nullptr) {
     return;
   }
-  Lsp lsp{repaired.lsp, tunnel->find_lsp(role)->demand,
-          ted_.resolve_route(table_.get_own_id(), repaired.route)};
+  const Lsp& old_lsp = *tunnel->find_lsp(role);
+  Lsp lsp{repaired.lsp, old_lsp.demand, resolve_repaired_route(ted_.get_graph(), old_lsp, repaired.route)};
   // The bypass is from another router's TED, and the tunnel may have gained a diverse partner since its
   // setup.
-  if (role == LspRole::kActive && lsp.edges.size() == repaired.route.size() &&
-      selector_.is_permitted(*tunnel, lsp)) {
+  const bool is_permitted = lsp.edges.size() == repaired.route.size() && selector_.is_permitted(*tunnel, lsp);
+  if (is_permitted && role == LspRole::kActive) {
     recent_repair_expiry_ = context_.now.monotonic + kMaxEvidenceAge;
     lifecycle_.finish_repair(*tunnel, std::move(lsp.edges), std::move(repaired));
+    moves_.schedule_cleanup(*tunnel, context_.now.monotonic);
+  } else if (is_permitted && role == LspRole::kUncommitted) {
+    lifecycle_.repair_uncommitted(*tunnel, std::move(lsp.edges), std::move(repaired.route));
   } else {
     handle_lsp_lost(*tunnel, role,
                     {.reason = {ReasonCode::kLinkDown, "a link failed, and the repaired path cannot be used"},

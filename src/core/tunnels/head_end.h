@@ -89,6 +89,7 @@ class HeadEnd {
   TeDatabase& ted_;
   Signaling& signaling_;
   TunnelTable table_;
+  NetworkDiameter diameter_;
   const HeadEndPart part_;
   GroupCatalog groups_;
   SetupQueue queue_;

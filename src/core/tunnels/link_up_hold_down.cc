@@ -39,8 +39,7 @@ void LinkUpHoldDown::set_claim(Setup& setup, TimePoint time) {
 // A request does not wait for a lower priority, which it would then preempt. A drain move does not wait.
 bool LinkUpHoldDown::must_yield(const Setup& setup, std::span<const EdgeIndex> path) const {
   const TunnelSpec& spec = setup.demand->spec;
-  const TimePoint start =
-      setup.is_request() ? setup.deadline - get_refusal_delay(settings_.timers) : setup.started;
+  const TimePoint start = setup.is_request() ? setup.arrival_time : setup.started;
   const auto claims = std::span(claimed_mbps_).first(setup.is_request() ? spec.priority + 1 : kPriorityCount);
   const Mbps claimed_mbps = std::reduce(claims.begin(), claims.end());
   const auto consumes_claimed_bandwidth = [&, &active = setup.tunnel->active](EdgeIndex edge) {

@@ -9,11 +9,17 @@
 
 namespace pomona {
 
+// This long after a link went down or came up, others may still be coming up: link-up is damped by up to 3 s.
+inline constexpr Duration kTopologySettlingTime = std::chrono::seconds(4);
+
 class LinkUpHoldDown : HeadEndPart {
  public:
   explicit LinkUpHoldDown(const HeadEndPart& part) : HeadEndPart(part) {}
 
   void handle_links_returned() { last_return_time_ = get_now(); }
+  [[nodiscard]] bool are_links_returning() const {
+    return get_now() < last_return_time_ + kTopologySettlingTime;
+  }
   // Returns until when `setup` may try only its last path, if it is held. The first searches after a cut
   // never are.
   [[nodiscard]] std::optional<TimePoint> hold_search(Setup& setup);

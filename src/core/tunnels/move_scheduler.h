@@ -26,6 +26,9 @@ class MoveScheduler : HeadEndPart {
   void handle_graph_changes(const GraphChanges& changes);
   void handle_move_request(Tunnel& tunnel, MoveRequest request);
   void schedule_reoptimization() { reoptimizer_.schedule_pass(); }
+  void schedule_cleanup(const Tunnel& tunnel, TimePoint loss_time) {
+    reoptimizer_.schedule_cleanup(tunnel, loss_time);
+  }
   // A tunnel that stays unconfirmed for one hold time gets a new LSP, so no lost release leaves it down.
   void schedule_replacement(const Tunnel& tunnel);
   void finish_move(SetupResult result);

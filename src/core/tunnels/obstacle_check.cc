@@ -94,10 +94,14 @@ std::vector<EdgeIndex> list_unconfirmed_free_bandwidth(TeDatabase& ted, std::spa
   return edges;
 }
 
-bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex> edges) {
+bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex> edges, TimePoint now) {
+  LedgerQueries& queries = ted.get_ledger_queries();
+  const TimePoint since = setup.round.confirmation_start;
   setup.unconfirmed_edges = std::move(edges);
   for (const EdgeIndex edge : setup.unconfirmed_edges) {
-    ted.get_ledger_queries().request_report(edge, setup.round.confirmation_start);
+    // A restoration asks again at once if later feedback contradicts a report.
+    const bool is_repeated = setup.is_restoration() && queries.find_report(edge, since) != nullptr;
+    queries.request_report(edge, is_repeated ? now : since);
   }
   return !setup.unconfirmed_edges.empty();
 }

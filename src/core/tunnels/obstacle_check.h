@@ -27,7 +27,7 @@ std::vector<EdgeIndex> list_unconfirmed_free_bandwidth(TeDatabase& ted, std::spa
                                                        TimePoint since);
 
 // Sets setup.unconfirmed_edges to `edges`, and queries their owners. Returns whether there are any.
-bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex> edges);
+bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex> edges, TimePoint now);
 // Whether `setup` is in the state AwaitingLedgerReports, and a report has neither arrived nor is overdue.
 bool is_awaiting_reports(const TeDatabase& ted, const Setup& setup);
 // Whether `setup` waits for its reports beyond kConfirmationTimeout.

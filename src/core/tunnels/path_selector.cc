@@ -16,8 +16,6 @@ constexpr std::uint32_t kDetourBudget = 3;
 constexpr std::uint32_t kMaxPartnerMoves = 2;
 // The obstacles of each partner cost several visits of the graph, all in one step.
 constexpr std::size_t kMaxConfirmedPartners = 8;
-// This long after a link went down or came up, others may still be coming up: link-up is damped by up to 3 s.
-constexpr Duration kTopologySettlingTime = std::chrono::seconds(4);
 
 bool may_move_partners(const Setup& setup, const PathQuery& query) {
   return setup.get_policy().may_move_partners && !query.diverse_links.empty() &&
@@ -325,6 +323,10 @@ SelectedPath PathSelector::make_selected(const Setup& setup, EdgeList edges, Adm
 
 bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp,
                                 std::span<const TunnelId> ignored) const {
+  if (!table_.has_partner(tunnel.id, *lsp.demand)) {
+    PathQuery query = make_path_query(ted_, *lsp.demand);
+    return may_keep_lsp(query, lsp);
+  }
   TunnelQuery query(*this, tunnel, *lsp.demand);
   query.add_diversity_of_lsp(lsp, ignored);
   return may_keep_lsp(query, lsp);
@@ -344,19 +346,42 @@ bool PathSelector::may_keep_lsp(PathQuery& query, const Lsp& lsp) const {
   query.level = AdmissionLevel::kIgnoreBandwidth;
   query.allows_drained = true;
   query.excluded_edges = {};  // The LSP itself may be newer evidence than a failure notice.
-  return !check_path(ted_.get_bandwidth(), query, lsp.edges);
+  return !check_path(BandwidthView(ted_.get_graph()), query, lsp.edges);
 }
 
 bool PathSelector::fits_empty_network(const PathQuery& query) const {
   return can_ever_fit(ted_.get_finder(), ted_.get_bandwidth(), query);
 }
 
-bool PathSelector::has_shorter_path(const Tunnel& tunnel) const {
+bool PathSelector::has_shorter_path(const Tunnel& tunnel, std::uint32_t gain_percent) const {
   TunnelQuery query(*this, tunnel, *tunnel.saved);
   query.add_diversity();
   query.excluded_edges = {};
-  query.require_shorter_path();
+  query.require_shorter_path(gain_percent);
   return fits_empty_network(query);
+}
+
+bool PathSelector::may_have_shorter_path(const Tunnel& tunnel) const {
+  return !tunnel.active ||
+         ted_.get_finder().get_least_metric(ted_.get_graph().find_node(tunnel.saved->tail_end)) <=
+             compute_shorter_metric(ted_.measure_path(tunnel.active->edges).metric, kMinGainPercent);
+}
+
+// Under a bound, the links that lack bandwidth may not separate the ends. Then only some are queried.
+bool PathSelector::is_behind_full_cut(const Setup& setup, AdmissionLevel level) const {
+  if (table_.has_partner(setup.tunnel->id, *setup.demand) || !can_fit_without_partners(setup)) {
+    return false;
+  }
+  TunnelQuery query(*this, setup);
+  ResolvedConstraints constraints = get_constraints(query);
+  if (!constraints.max_delay && !constraints.max_hops) {
+    return constraints.explicit_hops.empty();
+  }
+  constraints.max_delay.reset();
+  constraints.max_hops.reset();
+  query.constraints = &constraints;
+  query.level = level;
+  return constraints.explicit_hops.empty() && !ted_.get_finder().find_path(ted_.get_bandwidth(), query);
 }
 
 bool PathSelector::can_never_fit(const Setup& setup) const {

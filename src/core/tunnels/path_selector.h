@@ -67,7 +67,14 @@ class PathSelector : HeadEndPart {
   // The same for the active LSP, without the diversity that other tunnels require of it.
   [[nodiscard]] bool meets_own_constraints(const Tunnel& tunnel) const;
   // Whether a reoptimization would move `tunnel` if no link had reservations or load.
-  [[nodiscard]] bool has_shorter_path(const Tunnel& tunnel) const;
+  [[nodiscard]] bool has_shorter_path(const Tunnel& tunnel,
+                                      std::uint32_t gain_percent = kMinGainPercent) const;
+  // False only if that is false too, or would be with every link up. It needs no search.
+  [[nodiscard]] bool may_have_shorter_path(const Tunnel& tunnel) const;
+
+  // For a `setup` without a path at `level`: whether it lacks only bandwidth, on links that separate its
+  // ends. The replies of their owners then prove the shortage, however old the TED is.
+  [[nodiscard]] bool is_behind_full_cut(const Setup& setup, AdmissionLevel level) const;
 
   // Whether no path could hold the request even when empty, and no returning link is likely to change that.
   [[nodiscard]] bool can_never_fit(const Setup& setup) const;

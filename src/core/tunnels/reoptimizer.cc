@@ -12,7 +12,17 @@ constexpr Duration kPassDelay = milliseconds(400);
 constexpr Duration kPassJitter = milliseconds(300);
 constexpr Duration kPassStepInterval = milliseconds(40);
 constexpr std::size_t kPassStepCount = 25;
-constexpr std::size_t kMinTunnelsPerStep = 32;
+constexpr std::size_t kMinMovesPerStep = 8;
+// A step goes on over tunnels that have their least metric, up to this many.
+constexpr std::size_t kMaxSkippedPerStep = 1024;
+// Steps pause for this long after a failure.
+constexpr Duration kPauseAfterFailure = milliseconds(200);
+// A restored tunnel moves once the TED shows all restorations, and within the 3 s that P4 allows. One that
+// was down for longer than kMaxCleanupOutage has had no choice of paths.
+constexpr Duration kMaxCleanupOutage = milliseconds(1000);
+constexpr Duration kCleanupJitter = milliseconds(900);
+constexpr std::size_t kCleanupStepCount = 12;
+constexpr std::uint32_t kMinCleanupGainPercent = 5;
 // Above this congestion_move_penalty, a tunnel does not return to a shorter path.
 constexpr double kMaxReoptimizationPenalty = 2.5;
 constexpr Duration kMinPenaltyRetryInterval = DecayingPenalty::kHalfLife / 5;
@@ -29,7 +39,11 @@ void Reoptimizer::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.gained_edges.empty() && is_in_pass()) {
     hold_down_.hold_moves(first_trigger_time_);
     if (const TimePoint time = hold_down_.get_move_time(SetupKind::kReoptimization); next_step_time_ < time) {
-      next_step_time_ = time + context_.draw_jitter(kPassJitter);
+      // A head-end with few steps starts anywhere in the time of a full pass, which spreads the moves of all.
+      const auto step_count = std::min(kPassStepCount, (unvisited_count_ / kMinMovesPerStep) + 1);
+      next_step_time_ =
+          time + context_.draw_jitter(kPassJitter + kPassStepInterval * static_cast<Duration::rep>(
+                                                                            kPassStepCount - step_count));
     }
   }
 }
@@ -48,8 +62,9 @@ void Reoptimizer::extend_pass(bool is_cancellable, bool is_penalty_end) {
 }
 
 bool Reoptimizer::has_pending_work() const {
-  return is_in_pass() &&
-         (!is_pass_after_penalty_ || last_trigger_time_ + kMaxReoptimizationDelay < get_now());
+  return !restored_tunnels_.empty() ||
+         (is_in_pass() &&
+          (!is_pass_after_penalty_ || last_trigger_time_ + kMaxReoptimizationDelay < get_now()));
 }
 
 void Reoptimizer::run_due_work() {
@@ -57,39 +72,99 @@ void Reoptimizer::run_due_work() {
     penalty_retry_time_ = kNever;
     extend_pass(/*is_cancellable=*/false, /*is_penalty_end=*/true);
   }
-  if (get_next_deadline() <= get_now()) {
+  if (is_in_pass() && next_step_time_ <= get_now()) {
     continue_pass();
+  }
+  if (get_cleanup_time() <= get_now()) {
+    continue_cleanup();
   }
 }
 
-void Reoptimizer::continue_pass() {
+std::optional<TimePoint> Reoptimizer::find_resume_time() const {
   if (!context_.overload.is_admitted(WorkClass::kMove)) {
+    return get_now() + kPassDelay;
+  }
+  const TimePoint time = ted_.get_last_failure_time() + kPauseAfterFailure;
+  return get_now() < time ? std::optional(time) : std::nullopt;
+}
+
+void Reoptimizer::schedule_review(Tunnel& tunnel) {
+  tunnel.reoptimization_time = get_now();
+  reviews_.due.insert(tunnel.id);
+}
+
+void Reoptimizer::schedule_cleanup(const Tunnel& tunnel, TimePoint loss_time) {
+  if (loss_time + kMaxCleanupOutage < get_now()) {
+    return;
+  }
+  if (restored_tunnels_.empty()) {
+    cleanup_time_ = get_now() + get_max_ted_lag(settings_.timers) + context_.draw_jitter(kCleanupJitter);
+    cleanup_step_size_ = kMinMovesPerStep;
+  }
+  restored_tunnels_.emplace_back(get_now(), tunnel.id);
+  cleanup_step_size_ = std::max(cleanup_step_size_, (restored_tunnels_.size() / kCleanupStepCount) + 1);
+}
+
+void Reoptimizer::continue_cleanup() {
+  if (const std::optional<TimePoint> time = find_resume_time()) {
+    if (context_.overload.is_sustained_after(restored_tunnels_.back().first + kMaxReoptimizationDelay)) {
+      restored_tunnels_.clear();
+    }
+    cleanup_time_ = *time;
+    return;
+  }
+  const Duration lag = get_max_ted_lag(settings_.timers);
+  // Tunnels that were restored at about the same time share a step.
+  for (std::size_t count = 0; count < cleanup_step_size_ && !restored_tunnels_.empty() &&
+                              restored_tunnels_.front().first + lag <= get_now() + kPassJitter;
+       ++count, restored_tunnels_.pop_front()) {
+    if (Tunnel* tunnel = table_.find(restored_tunnels_.front().second);
+        tunnel != nullptr && tunnel->reoptimization_time == kNever && tunnel->active) {
+      tunnel->reoptimization_gain_percent = kMinCleanupGainPercent;
+      schedule_review(*tunnel);
+    }
+  }
+  cleanup_time_ = restored_tunnels_.empty()
+                      ? kNever
+                      : std::max(get_now() + kPassStepInterval, restored_tunnels_.front().first + lag);
+}
+
+void Reoptimizer::continue_pass() {
+  if (const std::optional<TimePoint> time = find_resume_time()) {
     // Postponed passes would resume in every gap of the load, and keep the databases changing long after it.
     if (is_pass_cancellable_ &&
         context_.overload.is_sustained_after(last_trigger_time_ + kMaxReoptimizationDelay)) {
       unvisited_count_ = 0;
     }
-    next_step_time_ = get_now() + kPassDelay;
+    next_step_time_ = *time;
     return;
   }
   const auto& tunnels = table_.get_all();
   unvisited_count_ = std::min(unvisited_count_, tunnels.size());
-  const std::size_t step_size =
-      std::min(unvisited_count_, std::max(kMinTunnelsPerStep, tunnels.size() / kPassStepCount + 1));
+  const std::size_t min_visit_count = (tunnels.size() / kPassStepCount) + 1;
   auto entry = tunnels.upper_bound(last_visited_);
-  for (std::size_t count = 0, index = 0; count < step_size && index < tunnels.size(); ++index, ++entry) {
+  std::size_t index = 0;
+  for (std::size_t review_count = 0, count = 0;
+       unvisited_count_ > 0 && index < tunnels.size() &&
+       (count < min_visit_count || (review_count < kMinMovesPerStep && index < kMaxSkippedPerStep));
+       ++index, ++entry) {
     if (entry == tunnels.end()) {
       entry = tunnels.begin();
     }
     last_visited_ = entry->first;
+    Tunnel& tunnel = *entry->second;
     // The trigger has not counted the tunnels that were added after it.
-    if (Tunnel& tunnel = *entry->second; tunnel.creation_time <= last_trigger_time_) {
-      count += tunnel.creation_time < last_trigger_time_ ? 1 : 0;
-      tunnel.reoptimization_time = get_now();
-      reviews_.due.insert(tunnel.id);
+    if (tunnel.creation_time < last_trigger_time_) {
+      ++count;
+      --unvisited_count_;
+    }
+    if (tunnel.creation_time <= last_trigger_time_ && selector_.may_have_shorter_path(tunnel)) {
+      ++review_count;
+      tunnel.reoptimization_gain_percent = kMinGainPercent;
+      schedule_review(tunnel);
     }
   }
-  unvisited_count_ -= step_size;
+  unvisited_count_ = index == tunnels.size() ? 0 : unvisited_count_;
   next_step_time_ = get_now() + kPassStepInterval;
 }
 
@@ -103,7 +178,8 @@ void Reoptimizer::start_move(Tunnel& tunnel) {
     penalty_retry_time_ = std::min(penalty_retry_time_, std::max(time, now + kMinPenaltyRetryInterval));
     return;
   }
-  if (deadline < now || !tunnel.is_up() || !selector_.has_shorter_path(tunnel)) {
+  if (deadline < now || !tunnel.is_up() ||
+      !selector_.has_shorter_path(tunnel, tunnel.reoptimization_gain_percent)) {
     return;
   }
   // The TED may still count what was released before the pass, such as the tunnel's own former path.

@@ -191,8 +191,8 @@ void RequestHandler::start_return_to_path(Tunnel& tunnel, std::span<const std::s
 void RequestHandler::start_setup(Operation& operation, Tunnel& tunnel) {
   const TimePoint start = std::min(std::exchange(operation.waiting_since, kNever), get_now());
   SetupGoal goal = make_request_goal(&tunnel, operation.demand, operation.restore);
-  goal.preempt_from = start + get_max_ted_lag(settings_.timers);
-  goal.deadline = start + get_refusal_delay(settings_.timers);
+  goal.arrival_time = start;
+  goal.set_request_waits(get_max_ted_lag(settings_.timers), get_refusal_delay(settings_.timers));
   operation.phase = Phase::kSignaling;
   setups_.add_setup(tunnel, std::move(goal));
 }

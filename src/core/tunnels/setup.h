@@ -58,6 +58,7 @@ struct SetupGoal {
   std::shared_ptr<const Demand> demand;  // By default the saved one.
   TimePoint preempt_from = kNever;       // Before this time the setup does not preempt.
   TimePoint deadline = kNever;           // For a move, the policy's timeout applies too.
+  TimePoint arrival_time = kNever;       // Of a request, whose two times above count from here.
   TimePoint search_from = TimePoint::min();
   Route suggested_route;  // Tried once, as soon as it is up and meets the constraints.
   RouteSource route_source = RouteSource::kOther;
@@ -71,6 +72,10 @@ struct SetupGoal {
   [[nodiscard]] bool is_request() const { return get_policy().work_class == WorkClass::kRequest; }
   [[nodiscard]] bool is_move() const { return get_policy().work_class == WorkClass::kMove; }
   [[nodiscard]] bool is_optional() const { return get_policy().admission == PathAdmission::kUncongested; }
+  void set_request_waits(Duration preemption_wait, Duration refusal_wait) {
+    preempt_from = arrival_time + preemption_wait;
+    deadline = arrival_time + refusal_wait;
+  }
   [[nodiscard]] bool allows_drained() const { return get_policy().drain_use != DrainUse::kNoDrains; }
 };
 
@@ -150,6 +155,7 @@ inline constexpr std::uint32_t kMaxImmediateRetries = 6;
 // What a setup has learned since it was last blocked.
 struct SetupRound {
   std::uint32_t failure_count = 0;
+  std::uint32_t new_full_edge_count = 0;  // The failures that have added to Setup::full_edges.
   std::uint32_t partner_move_count = 0;
   std::vector<EdgeIndex> refusing_edges;  // Refusals that free bandwidth does not explain (RFC 4920).
   TimePoint confirmation_start = kNever;  // Only the replies to ledger queries from this time on count.
@@ -171,6 +177,7 @@ struct Setup : SetupGoal {
   bool has_truncated_search = false;    // Of that selection, whose failure then proves nothing.
   bool has_tried_suggestion = false;
   bool has_timed_out = false;
+  bool has_yielded_to_restorations = false;
   std::vector<EdgeIndex> full_edges;         // All that have ever refused an attempt for their bandwidth.
   std::vector<EdgeIndex> unconfirmed_edges;  // Those of the latest ledger queries.
   std::uint32_t refusal_confirmation_count = 0;

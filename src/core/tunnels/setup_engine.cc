@@ -12,6 +12,14 @@ constexpr Duration kYieldInterval = milliseconds(100);
 constexpr Duration kQuerySharingTime = milliseconds(100);
 // A link that has refused a Path for another reason than its bandwidth gets this many further attempts.
 constexpr std::uint32_t kMaxRefusalConfirmations = 3;
+// A refusal that reveals a full link is no reason to back off, up to this many.
+constexpr std::uint32_t kMaxRevealingRefusals = 16;
+// Most restorations that find a path have found it this long after the failure.
+constexpr Duration kRestorationPrecedence = milliseconds(120);
+// By then, and after kContentionRoundTrips across the network, concurrent setups and deletions have released
+// what they hold only briefly.
+constexpr Duration kMinContentionTime = milliseconds(150);
+constexpr Duration::rep kContentionRoundTrips = 4;
 constexpr Duration kFirstBackoff = milliseconds(4);
 constexpr Duration kMaxBackoff = milliseconds(200);
 
@@ -143,15 +151,32 @@ std::optional<SetupResult> SetupEngine::run_search_step(Setup& setup, SearchCurs
   Selection selection = selector_.select_path(setup, cursor);
   counts.record_step(setup, cursor);
   if (auto* path = std::get_if<SelectedPath>(&selection)) {
+    if (path->admission == ReserveMode::kPreempt) {
+      update_request_waits(setup, AdmissionLevel::kUnreservedOnly);
+    }
     handle_selected_path(setup, std::move(*path));
   } else if (const auto* next_cursor = std::get_if<SearchCursor>(&selection)) {
     queue_.set_state(setup, setup_state::Queued{*next_cursor});
   } else if (auto* reason = std::get_if<Reason>(&selection)) {
     return handle_explanation(setup, std::move(*reason));
   } else {
+    update_request_waits(setup, AdmissionLevel::kPreempt);
     return handle_search_failure(setup);
   }
   return std::nullopt;
+}
+
+// A request waits for bandwidth records only if ledger queries cannot replace them, or if links are
+// returning.
+void SetupEngine::update_request_waits(Setup& setup, AdmissionLevel level) {
+  if (setup.kind != SetupKind::kRequest) {
+    return;
+  }
+  const Duration lag = get_max_ted_lag(settings_.timers);
+  const Duration wait = !hold_down_.are_links_returning() && selector_.is_behind_full_cut(setup, level)
+                            ? kMinContentionTime + kContentionRoundTrips * 2 * diameter_.get_delay()
+                            : lag;
+  setup.set_request_waits(std::min(wait, lag), std::min(2 * wait, get_refusal_delay(settings_.timers)));
 }
 
 bool SetupEngine::delay_search(Setup& setup, SearchCursor cursor) {
@@ -164,6 +189,12 @@ bool SetupEngine::delay_search(Setup& setup, SearchCursor cursor) {
     queue_.set_state(setup, setup_state::AwaitingMove{}, end);
   } else if (std::ranges::any_of(setup.displacements, is_running)) {
     queue_.set_state(setup, setup_state::AwaitingPartner{});
+  } else if (const TimePoint end_of_precedence = ted_.get_last_failure_time() + kRestorationPrecedence;
+             setup.is_request() && setup.round.failure_count > 0 && get_now() < end_of_precedence &&
+             !std::exchange(setup.has_yielded_to_restorations, true)) {
+    // A request that has met the failure or a full link competes with the saved tunnels of all head-ends.
+    queue_.mark_blocked(setup);
+    queue_.set_state(setup, setup_state::HoldDown{}, end_of_precedence);
   } else if (const auto hold_end =
                  cursor.stage == SearchStage::kUnreserved ? hold_down_.hold_search(setup) : std::nullopt) {
     queue_.mark_blocked(setup);
@@ -350,7 +381,7 @@ bool SetupEngine::begin_confirmation(Setup& setup) const {
 }
 
 bool SetupEngine::request_reports(Setup& setup, std::vector<EdgeIndex> edges) {
-  if (!request_ledger_reports(ted_, setup, std::move(edges))) {
+  if (!request_ledger_reports(ted_, setup, std::move(edges), get_now())) {
     return false;
   }
   queue_.set_state(setup, setup_state::AwaitingLedgerReports{get_now()},
@@ -387,7 +418,9 @@ void SetupEngine::retry_setup(Setup& setup) {
   if (setup.is_request() && setup.deadline <= get_now()) {
     setup.round.confirmation_start = kNever;
   }
-  const std::uint32_t failure_count = ++setup.round.failure_count;
+  const std::uint32_t failure_count =
+      ++setup.round.failure_count -
+      (setup.is_move() ? 0 : std::min(setup.round.new_full_edge_count, kMaxRevealingRefusals));
   Duration backoff{};
   if (!settings_.restoration.feedback) {
     // Nothing was learned, so only a newer advertisement can change the next search.

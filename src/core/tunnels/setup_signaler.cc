@@ -108,6 +108,7 @@ bool SetupSignaler::record_resv(Setup& setup, ResvMessage resv) {
   Lsp& lsp = *setup.lsp;
   clear_pending_edges(setup);
   if (!resv.recorded_route.empty()) {  // A detour used another router's TED.
+    record_detour(lsp, resv.recorded_route);
     lsp.route = std::move(resv.recorded_route);
     lsp.edges = ted_.resolve_route(table_.get_own_id(), lsp.route);
     lsp.delay_digest = ted_.compute_delay_digest(lsp.edges);
@@ -123,13 +124,29 @@ bool SetupSignaler::record_resv(Setup& setup, ResvMessage resv) {
   return true;
 }
 
+// No reply has a sample of the link that caused a detour, so the next attempt would take the same detour.
+void SetupSignaler::record_detour(const Lsp& lsp, const Route& recorded_route) {
+  const auto [link, recorded_link] = std::ranges::mismatch(lsp.route, recorded_route);
+  if (link == lsp.route.end() || recorded_link == recorded_route.end() || !settings_.restoration.feedback) {
+    return;
+  }
+  const Graph& graph = ted_.get_graph();
+  const EdgeIndex edge = lsp.edges[static_cast<std::size_t>(link - lsp.route.begin())];
+  const BandwidthView& view = ted_.get_bandwidth();
+  ted_.record_report(
+      graph.get_node(graph.get_edge(edge).from).id, *link,
+      std::min(view.get_free_mbps(edge) + view.get_pending_mbps(edge), lsp.demand->spec.bandwidth_mbps - 1));
+}
+
 void SetupSignaler::record_path_error(Setup& setup, const PathErrMessage& error) {
+  record_detour(*setup.lsp, error.recorded_route);
   const EdgeIndex edge = ted_.record_path_error(setup.lsp->edges, error);
   if (setup.last_attempt < diversity_.get_release_time(setup)) {
     return;  // The Path may have overtaken the teardown of a displaced partner.
   }
   if (error.reason == ReasonCode::kInsufficientBandwidth && std::ranges::count(setup.full_edges, edge) == 0) {
     setup.full_edges.push_back(edge);
+    ++setup.round.new_full_edge_count;
   }
   const bool is_explained_by_feedback =
       error.reason == ReasonCode::kLinkDown ||

@@ -36,6 +36,7 @@ class SetupSignaler : HeadEndPart {
  private:
   [[nodiscard]] Duration get_timeout(const Setup& setup, const SelectedPath& path) const;
   [[nodiscard]] PathMessage make_path_message(const Setup& setup, const SelectedPath& path) const;
+  void record_detour(const Lsp& lsp, const Route& recorded_route);
   void clear_pending_edges(Setup& setup);
 
   Signaling& signaling_;

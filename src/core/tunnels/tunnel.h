@@ -69,7 +69,8 @@ struct Tunnel {
   // Of its last two moves away from congestion, oldest first.
   std::array<TimePoint, 2> congestion_move_times{TimePoint::min(), TimePoint::min()};
   DecayingPenalty congestion_move_penalty;
-  TimePoint reoptimization_time = kNever;  // From then on it is due to look for a shorter path.
+  TimePoint reoptimization_time = kNever;         // From then on it is due to look for a shorter path.
+  std::uint32_t reoptimization_gain_percent = 0;  // By which that path must be shorter.
   TimePoint earliest_drain_move = TimePoint::min();
   TimePoint latest_drain_move = kNever;  // When its waiting move starts. No later drain postpones it.
   PartnerCache partner_cache;

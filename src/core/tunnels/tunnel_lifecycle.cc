@@ -199,8 +199,9 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, LspLoss loss, LastPath last_path
   }
   const bool has_no_capacity = loss.planned_route && loss.planned_route->empty();
   if (has_no_capacity) {
-    // Until the next bandwidth records, it would try every link that the planned tunnels have just filled.
-    goal.search_from = get_now() + get_restoration_time(settings_.timers);
+    // The planned tunnels go first. Their notices and their Paths each cross the network at most once.
+    goal.search_from = get_now() + std::min(kMaxWakeupDelay / 4 + 2 * diameter_.get_delay(),
+                                            get_restoration_time(settings_.timers));
   } else if (loss.planned_route) {
     goal.suggested_route = std::move(*loss.planned_route);
     goal.route_source = RouteSource::kPlan;
@@ -268,6 +269,15 @@ void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, RepairedMess
   cancel_replacement(tunnel);
   tunnel.path_changed = context_.now.wall;
   record_activation(tunnel, ChangeCause::kRestoration, {.used_plan = repaired.is_planned});
+}
+
+void TunnelLifecycle::repair_uncommitted(Tunnel& tunnel, EdgeList edges, Route route) {
+  Lsp& lsp = *tunnel.uncommitted;
+  lsp.edges = std::move(edges);
+  lsp.route = std::move(route);
+  lsp.delay_digest = ted_.compute_delay_digest(lsp.edges);
+  table_.update_edge_index(tunnel);
+  diversity_.wake_partners(tunnel);
 }
 
 void TunnelLifecycle::record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace) {

@@ -48,6 +48,8 @@ class TunnelLifecycle : HeadEndPart {
   void cancel_repair(Tunnel& tunnel);
   // `edges` are those of repaired.route.
   void finish_repair(Tunnel& tunnel, EdgeList edges, RepairedMessage repaired);
+  // The same for the LSP of a request that is being saved, of which no client knows yet.
+  void repair_uncommitted(Tunnel& tunnel, EdgeList edges, Route route);
 
   // The evidence for the active LSP has expired or returned. The reservation stays in both cases.
   void set_confirmed(Tunnel& tunnel, bool is_confirmed);

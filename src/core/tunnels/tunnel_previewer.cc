@@ -71,7 +71,7 @@ bool TunnelPreviewer::await_confirmation(Setup& setup, const Selection& selectio
       (!must_be_confirmed && get_now() >= setup.started + kConfirmationTimeout)) {
     return false;
   }
-  if (request_ledger_reports(ted_, setup, selector_.list_unconfirmed_edges(setup, query_reason))) {
+  if (request_ledger_reports(ted_, setup, selector_.list_unconfirmed_edges(setup, query_reason), get_now())) {
     setup.state = setup_state::AwaitingLedgerReports{get_now()};
     setup.search_from = get_now() + kReportCheckInterval;
     if (next_batch_time_ <= get_now()) {

@@ -22,16 +22,17 @@ std::vector<Credit> make_joint_credits(std::span<const Tunnel* const> holders, P
   return credits;
 }
 
+PathQuery make_path_query(const TeDatabase& ted, const Demand& demand) {
+  return {.source = ted.get_own_node(),
+          .destination = ted.get_graph().find_node(demand.tail_end),
+          .bandwidth_mbps = demand.spec.bandwidth_mbps,
+          .priority = demand.spec.priority,
+          .constraints = demand.constraints.get(),
+          .allows_credited_drained = true};
+}
+
 TunnelQuery::TunnelQuery(const HeadEndPart& part, const Tunnel& tunnel, const Demand& demand)
-    : HeadEndPart(part),
-      PathQuery{.source = ted_.get_own_node(),
-                .destination = ted_.get_graph().find_node(demand.tail_end),
-                .bandwidth_mbps = demand.spec.bandwidth_mbps,
-                .priority = demand.spec.priority,
-                .constraints = demand.constraints.get(),
-                .allows_credited_drained = true},
-      tunnel_(tunnel),
-      demand_(demand) {
+    : HeadEndPart(part), PathQuery(make_path_query(ted_, demand)), tunnel_(tunnel), demand_(demand) {
   // An unanswered Path may hold nothing. Two setups that credit each other's would retry a full link
   // alternately.
   const auto has_refused = [](const std::unique_ptr<Setup>& setup, EdgeIndex edge) {
@@ -101,10 +102,8 @@ void TunnelQuery::exclude_risks(const Risks& risks) {
   diverse_srlgs = risks_.srlgs;
 }
 
-// The path must be shorter by more than 1%, so equal paths never trade tunnels.
-void TunnelQuery::require_shorter_path() {
-  const std::uint64_t metric = ted_.measure_path(tunnel_.active->edges).metric;
-  max_metric = metric - 1 - metric / 100;
+void TunnelQuery::require_shorter_path(std::uint32_t gain_percent) {
+  max_metric = compute_shorter_metric(ted_.measure_path(tunnel_.active->edges).metric, gain_percent);
 }
 
 std::vector<Tunnel*> TunnelQuery::find_partners() const {

@@ -9,6 +9,17 @@ namespace pomona {
 // only the largest credit of an edge counts. `priority` is that of the query.
 std::vector<Credit> make_joint_credits(std::span<const Tunnel* const> holders, Priority priority);
 
+// Returns the query for unreserved bandwidth for `demand`, without credits, exclusions and diversity.
+PathQuery make_path_query(const TeDatabase& ted, const Demand& demand);
+
+// A path must be shorter by more than this, so equal paths never trade tunnels.
+inline constexpr std::uint32_t kMinGainPercent = 1;
+
+// Returns the largest metric that is less than `metric` by more than `gain_percent`.
+inline std::uint64_t compute_shorter_metric(std::uint64_t metric, std::uint32_t gain_percent) {
+  return metric - 1 - (metric * gain_percent / 100);
+}
+
 class TunnelQuery : HeadEndPart, public PathQuery {
  public:
   // Asks for unreserved bandwidth for `demand`. It credits the tunnel's LSPs, and excludes failed edges.
@@ -23,7 +34,7 @@ class TunnelQuery : HeadEndPart, public PathQuery {
   void exclude_risks(const Risks& risks);
   [[nodiscard]] const Risks& get_risks() const { return risks_; }
   // Admits only the paths for which a reoptimization would leave the active LSP.
-  void require_shorter_path();
+  void require_shorter_path(std::uint32_t gain_percent = kMinGainPercent);
 
   [[nodiscard]] std::vector<Tunnel*> find_partners() const;
   // Excludes the links and SRLGs of `lsp`, which is a partner's, if it must be diverse from this tunnel.

@@ -5,6 +5,11 @@
 #include <algorithm>
 
 namespace pomona {
+namespace {
+
+constexpr std::size_t kMaxUnindexedTunnels = 512;
+
+}  // namespace
 
 TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const TeDatabase& ted)
     : context_(context), settings_(settings), ted_(ted), own_id_(make_router_id(settings.name)) {}
@@ -68,10 +73,22 @@ void TunnelTable::erase(TunnelId id) {
     tunnels_by_name_.erase(node.mapped()->name);
     set_indexed_edges(*node.mapped(), {});
   }
+  unindexed_tunnels_.erase(id);
   remove_named_partners(id);
 }
 
-void TunnelTable::update_edge_index(Tunnel& tunnel) {
+// The index misses the cache for each link, so it is built only where visiting the changed tunnels costs
+// more.
+void TunnelTable::update_edge_index(const Tunnel& tunnel) {
+  unindexed_tunnels_.insert(tunnel.id);
+  if (unindexed_tunnels_.size() > kMaxUnindexedTunnels) {
+    const auto other = unindexed_tunnels_.begin();
+    index_tunnel(*find(*other));
+    unindexed_tunnels_.erase(other);
+  }
+}
+
+void TunnelTable::index_tunnel(Tunnel& tunnel) {
   EdgeList edges;
   tunnel.for_each_lsp([&](const Lsp& lsp, LspRole /*role*/) {
     std::ranges::copy_if(lsp.edges, std::back_inserter(edges),
@@ -100,6 +117,13 @@ std::vector<TunnelId> TunnelTable::list_tunnels_on(std::span<const EdgeIndex> ed
     if (const auto users = tunnels_by_edge_.find(edge); users != tunnels_by_edge_.end()) {
       ids.insert(ids.end(), users->second.begin(), users->second.end());
     }
+  }
+  for (const TunnelId id : unindexed_tunnels_) {
+    find(id)->for_each_lsp([&](const Lsp& lsp, LspRole /*role*/) {
+      if (std::ranges::find_first_of(lsp.edges, edges) != lsp.edges.end()) {
+        ids.push_back(id);
+      }
+    });
   }
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -35,8 +36,8 @@ class TunnelTable {
   void erase(TunnelId id);
   [[nodiscard]] const absl::btree_map<TunnelId, std::unique_ptr<Tunnel>>& get_all() const { return tunnels_; }
 
-  // Call this after an LSP of `tunnel` has got a path. The index keeps the edges of an ended LSP until then.
-  void update_edge_index(Tunnel& tunnel);
+  // Call this after an LSP of `tunnel` has got a path.
+  void update_edge_index(const Tunnel& tunnel);
   // Returns, in ascending order, a superset of the tunnels that have an LSP on any of `edges`.
   [[nodiscard]] std::vector<TunnelId> list_tunnels_on(std::span<const EdgeIndex> edges) const;
 
@@ -69,6 +70,7 @@ class TunnelTable {
 
  private:
   void remove_named_partners(TunnelId tunnel);
+  void index_tunnel(Tunnel& tunnel);
   void set_indexed_edges(Tunnel& tunnel, EdgeList edges);
 
   Context& context_;
@@ -77,6 +79,7 @@ class TunnelTable {
   const RouterId own_id_;
   absl::btree_map<TunnelId, std::unique_ptr<Tunnel>> tunnels_;
   absl::flat_hash_map<EdgeIndex, absl::flat_hash_set<TunnelId>> tunnels_by_edge_;
+  absl::btree_set<TunnelId> unindexed_tunnels_;  // `tunnels_by_edge_` may lack their edges.
   std::map<std::string_view, const Tunnel*> tunnels_by_name_;
   // Each diverse_from of a present demand, by the tunnel that has it, and by the one that it names. The
   // latter need not exist, because a new tunnel of that name must be diverse again.

@@ -58,7 +58,7 @@ TEST_F(Requests, RequestThatNoEmptyPathCouldHoldIsRefusedAtOnce) {
   EXPECT_LT(get_simulator().get_time() - start, 1ms);
 }
 
-TEST_F(Requests, RequestWithoutRoomIsRefusedAfterTwoPacingIntervalsWithItsBlockingLinks) {
+TEST_F(Requests, RequestWithoutRoomIsRefusedAfterAWaitWithItsBlockingLinks) {
   add_tunnel("b/first", spec);
   add_tunnel("c/second", spec);
   const UnixTime start = get_simulator().get_time();
@@ -66,7 +66,7 @@ TEST_F(Requests, RequestWithoutRoomIsRefusedAfterTwoPacingIntervalsWithItsBlocki
   const Reply reply = put_tunnel("a/t", spec);
 
   ASSERT_EQ(get_outcome(reply), "refused: insufficient_bandwidth");
-  EXPECT_THAT(get_simulator().get_time() - start, testing::AllOf(testing::Ge(2s), testing::Lt(2500ms)));
+  EXPECT_THAT(get_simulator().get_time() - start, testing::AllOf(testing::Ge(300ms), testing::Lt(400ms)));
   EXPECT_THAT(reply.error().reason->blocking_links,
               testing::Contains(
                   BlockingLink{.link = "bd", .from = "b", .requested_mbps = 600, .available_mbps = 400}));

@@ -169,6 +169,11 @@ TEST_F(TimeoutOfARefusal, NamesTheOwnerThatDoesNotReply) {
   apply_action(ResumeRouterAction{"b"});
 }
 
+// With explicit hops, a request asks the owners after 2 s.
+TunnelSpec make_spec_that_waits_for_records() {
+  return {.tail_end = "z", .bandwidth_mbps = 500, .constraints = {.explicit_hops = {{"z", false}}}};
+}
+
 TEST_F(TimeoutOfARefusal, DoesNotNameAnOwnerWhoseReplyIsInTransit) {
   start_network({{"ab"}, {"bz"}, {.name = "ac", .delay = 60ms}, {"cz"}},
                 {.timers = {.request_timeout = 2400ms}});
@@ -177,7 +182,7 @@ TEST_F(TimeoutOfARefusal, DoesNotNameAnOwnerWhoseReplyIsInTransit) {
   add_tunnel("c/full", full);
   add_tunnel("a/filler", {.tail_end = "c", .bandwidth_mbps = 1000});
   wait_for_convergence();
-  const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  const PendingReply reply = submit_put("a/t", make_spec_that_waits_for_records());
   run_for(1950ms);
   apply_action(PauseRouterAction{"b"});
   run_for(150ms);
@@ -192,7 +197,7 @@ TEST_F(TimeoutOfARefusal, DoesNotFollowFromAnOwnerThatALinkFailureHasCutOff) {
   start_network({{"ab"}, {"bc"}, {"cz"}}, {.timers = {.request_timeout = 2250ms}});
   add_tunnel("c/full", {.tail_end = "z", .bandwidth_mbps = 1000});
   wait_for_convergence();
-  const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  const PendingReply reply = submit_put("a/t", make_spec_that_waits_for_records());
   run_for(1950ms);
   apply_action(PauseRouterAction{"c"});
   run_for(100ms);

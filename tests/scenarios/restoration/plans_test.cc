@@ -137,20 +137,24 @@ TEST_F(Plans, ReturnAfterARestartOfEitherEnd) {
   }
 }
 
-TEST_F(Plans, LeaveTheLargestTunnelDownUnderShortageWithoutAnAttempt) {
+TEST_F(Plans, LeaveTheLargestTunnelDownUnderShortageWithoutAnAttemptBeforeThePlannedTunnels) {
   add_tunnel("a/large", {.tail_end = "c", .bandwidth_mbps = 900});
   add_tunnels(6, 320);
   wait_for_convergence();
   const std::uint64_t attempt_count = get_status("a").counters.at("setup_attempts");
 
   cut_conduit();
-  run_for(1s);
+  run_for(25ms);
 
   for (int index = 0; index < 6; ++index) {
     expect_planned_restoration(fmt::format("a/t{}", index));
   }
-  EXPECT_EQ(get_tunnel("a/large").reason.value_or(Reason{}).code, ReasonCode::kInsufficientBandwidth);
   EXPECT_EQ(get_status("a").counters.at("setup_attempts"), attempt_count);
+  run_for(50ms);
+  EXPECT_GT(get_status("a").counters.at("setup_attempts"), attempt_count);
+  run_for(1s);
+  EXPECT_EQ(get_tunnel("a/large").reason.value_or(Reason{}).code, ReasonCode::kInsufficientBandwidth);
+  EXPECT_LE(get_status("a").counters.at("setup_attempts"), attempt_count + 3);
 }
 
 TEST_F(Plans, DoNotKeepATunnelDownOnceItFits) {

@@ -394,11 +394,6 @@ TEST(KnownSeedDryRuns, LetARestoreEndBeforeAVictimReturns) {
   EXPECT_GT(RandomTableTrial(50'841, /*scale=*/1).run_trial().uncertain_count, 0);
 }
 
-// An expected failure: see the open case in journal/dry-run-model.md.
-TEST(KnownSeedDryRuns, StillMissTheDetourOfAVictim) {
-  EXPECT_NONFATAL_FAILURE(RandomTableTrial(61'604, /*scale=*/1).run_trial(), "t8 was predicted to be ok");
-}
-
 unsigned read_setting(const char* name, unsigned default_value) {
   const char* text = std::getenv(name);
   return text == nullptr ? default_value : static_cast<unsigned>(std::stoul(text));

@@ -51,7 +51,8 @@ class HeadEndFixture : public testing::Test, TransitRouter {
   Signaling signaling{context, settings, ledger, *this};
   RequestLog log{context, settings, {}};
   TunnelTable table{context, settings, ted};
-  HeadEndPart part{context, settings, ted, table};
+  NetworkDiameter diameter{ted.get_graph(), table.get_own_id(), context.budget};
+  HeadEndPart part{context, settings, ted, table, diameter};
   SetupQueue queue{part};
   ReviewQueue reviews;
   LinkUpHoldDown hold_down{part};

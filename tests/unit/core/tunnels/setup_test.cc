@@ -16,7 +16,8 @@ class SetupTest : public HeadEndFixture {
                              .demand = make_demand(
                                  table.get_own_id(),
                                  {.tail_end = "c", .bandwidth_mbps = bandwidth_mbps, .priority = priority}),
-                             .deadline = context.now.monotonic + get_refusal_delay(settings.timers)});
+                             .deadline = context.now.monotonic + get_refusal_delay(settings.timers),
+                             .arrival_time = context.now.monotonic});
     return *tunnel.change;
   }
 

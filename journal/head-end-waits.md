@@ -1,0 +1,53 @@
+# The head-end's waits, and the paths after a repair
+
+## Problem
+
+With little spare capacity, the last verdict of a burst with a cut took 6 s, and nobody had traced it. Tunnels without a planned bypass
+waited 300 ms. Repaired paths kept their length until some link returned, and then every head-end reviewed every tunnel.
+
+## Method
+
+A simulation of `pomona-600-tight` took over 9 minutes, nearly all of it planning. So the traces come from networks of 160 routers and 10,000 tunnels of the same generator,
+with a planned capacity of 0.88, 0.75 and 0.55 times the load, and no CPU cost. A temporary line printed each state of each setup. Each figure is one run.
+
+## What the traces showed
+
+| Finding | Time lost | Change |
+| --- | --- | --- |
+| A request waited for bandwidth records before it preempted or was refused, although it then asked the owners anyway | 1.5 s and 2 s | 150 ms and four round trips across the network, and twice that. The long waits stay where the replies prove nothing |
+| A cut hit a request between its Resv and its commit. The routers repaired its LSP, and the head-end discarded the repair. The request then found no path, got 503, and was repeated 1 s later | 3.3 s in all | The head-end accepts the repair |
+| Each refusal revealed another full link, yet the seventh started the backoff | Up to 250 ms of one restoration's 450 | Such a refusal does not count, up to 16 |
+| A detoured Path that failed later did not name the link that had caused the detour, so the next attempt repeated both | Three to four attempts | The head-end infers that link from the recorded route |
+| Feedback replaced a ledger report, and the second query had to wait for the interval between queries | 50 ms | A restoration asks again at once |
+| Requests that the cut had hit retried at once, and took the detours of saved tunnels | For good | They wait until 120 ms after the failure |
+| A tunnel for which the plan had no capacity waited for records | 300 ms | It waits only until the planned Paths have passed |
+
+A request that is behind a cut of full links needs no record: the owners of that cut answer for every path. Under `max_hops` or `max_delay_us`, the full links may form no cut,
+and only 32 of them are asked, so those requests keep the long waits. The short wait is not zero, because a failing Path of another head-end holds bandwidth for a round trip.
+
+## Gains
+
+A conduit's cut 20 ms into a burst of 1,250, with a capacity of 0.88:
+
+| | Last acknowledgment, ms | Last refusal, ms | Bandwidth restored | `bandwidth_restored_ms` | Metric ratio; after 10 s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 3,277 | 2,024 | 96.3% | Never | 1.046; 1.046 |
+| Short waits, no backoff, cleanup | 289 | 534 | 94.6% | Never | 1.041; 1.008 |
+| And requests yield for 120 ms | 353 | 537 | 97.3% | 290 | 1.041; 1.013 |
+
+With 0.75, the last refusal went from 2,020 to 868 ms, and the restored bandwidth from 88.8 to 93.3%. No run had a needless refusal.
+
+## Cleanup
+
+A repaired tunnel searches once, when the records of all restorations have arrived, and moves for a gain of over 5%. Each move costs three traversals and changes plans, so
+the 1% of other reoptimizations would repeat most of the failure's messages for little. A move is no trigger, so nothing cycles. A tunnel that was down for over 1 s is left out:
+its cleanup would add a step to the chain that P4's 10 s must cover.
+
+A pass skips each tunnel whose metric is within 1% of the head-end's distance to the tail-end over all configured links. That table exists for the searches.
+Testing only the returned link would be wrong, because the moves free bandwidth on other links. The start of a pass is random within the time that a full pass may take.
+
+## Tried and dropped
+
+- A group commit that waits only as long as the request's own setup, and one round trip. [replication](replication.md#group-commit-at-the-head-end) had already measured that
+  a wait of 50 ms doubles the commits.
+- Ledger queries for every blocked restoration. They would find freed bandwidth 200 ms sooner, but cost about 40 datagrams of 6 hops, each way, for each head-end. Not built.

@@ -1,0 +1,72 @@
+// Which tunnels look for a shorter path after a repair, and after a link has returned.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+
+// The tunnel takes nine links from a to j, of metric 90. A repair of "ef" stays near that link, and adds 30.
+class RepairedPath : public Scenario {
+ protected:
+  void repair_tunnel_beside_a_path_of(std::uint32_t metric) {
+    RouterSettings settings;
+    settings.restoration.plans = false;
+    start_network({{"ab"},
+                   {"bc"},
+                   {"cd"},
+                   {"de"},
+                   {"ef"},
+                   {"fg"},
+                   {"gh"},
+                   {"hi"},
+                   {"ij"},
+                   {.name = "ex", .metric = 20},
+                   {.name = "xf", .metric = 20},
+                   {.name = "ay", .metric = metric - 10},
+                   {"yj"}},
+                  settings);
+    add_tunnel("a/t", {.tail_end = "j", .bandwidth_mbps = 100});
+    wait_for_convergence();
+    cut_link("ef");
+    run_for(1s);
+    ASSERT_THAT(get_path("a/t"), Contains("ex"));
+    run_for(2s);
+  }
+};
+
+TEST_F(RepairedPath, MovesToAPathThatIsMuchShorter) {
+  repair_tunnel_beside_a_path_of(110);
+
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ay", "yj"));
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
+TEST_F(RepairedPath, StaysForAGainOfAFewPercent) {
+  repair_tunnel_beside_a_path_of(116);
+
+  EXPECT_THAT(get_path("a/t"), Contains("ex"));
+}
+
+using ReturningLink = Scenario;
+
+TEST_F(ReturningLink, CausesNoSearchForTunnelsThatHaveTheirLeastMetric) {
+  RouterSettings settings;
+  settings.restoration.plans = false;
+  start_network(make_diamond(), settings);
+  for (int index = 0; index < 50; ++index) {
+    add_tunnel("a/t" + std::to_string(index), {.tail_end = "d", .bandwidth_mbps = 1});
+  }
+  cut_link("cd");
+  wait_for_convergence();
+  const auto search_count = get_status("a").counters.at("path_searches");
+
+  repair_link("cd");
+  wait_for_convergence();
+
+  EXPECT_LT(get_status("a").counters.at("path_searches") - search_count, 10);
+}
+
+}  // namespace
+}  // namespace pomona
