@@ -62,6 +62,7 @@ Each entry records a design decision: the problem, the options with their number
 | [http-api](http-api.md) | How does the API share a thread with the router, and why does the client not use libcurl? |
 | [dashboard](dashboard.md) | How does the page get live data without the API token? |
 | [forwarding](forwarding.md) | How do packets follow the labels, with none lost in a move and none misdelivered? |
+| [restart](restart.md) | How does a router change its program without interrupting a tunnel? |
 | [import-ambiguity](import-ambiguity.md) | When does an import stop instead of guessing? |
 | [input-limits](input-limits.md) | How does a reader refuse a large file before it exhausts the memory? |
 

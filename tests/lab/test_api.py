@@ -72,6 +72,7 @@ def test_every_operation_matches_the_description(create_lab):
     call("POST", "/v1/logs/{name}/erase", {"accept_data_loss": True}, 204, name="retired")
     call("GET", "/v1/ping", None, 204)
     call("GET", "/metrics")
+    call("POST", "/v1/restart", None, 204)
     assert client.succeeded == set(OPERATIONS)
 
 

@@ -9,7 +9,7 @@ import threading
 
 import pytest
 
-from lab_harness import POMONA, POMONAD, make_ring, run_pomona, wait_until
+from lab_harness import POMONA, POMONAD, make_ring, run_pomona, wait_until, write_workload
 from standalone_router import ADMIN_TOKEN, StandaloneRouter
 
 
@@ -95,8 +95,8 @@ def test_a_cut_stays_in_force_and_a_changed_metric_applies(ring):
 
 @pytest.mark.parametrize("old_text, new_text, message", [
     ("name =", "name ==", "pomonad.toml"),
-    ("reservable_mbps = 10000", "reservable_mbps = 10", "exceed its reservable_mbps"),
-    ('name = "r0_r1"', 'name = "other"', "uses a link that the configuration lacks"),
+    ("reservable_mbps = 10000", "reservable_mbps = 10", "reserved, but its reservable_mbps is 10"),
+    ('name = "r0_r1"', 'name = "other"', "r0_r1 to r1 carries tunnels"),
     ('data_directory = "', 'data_directory = "other', "data_directory changed")])
 def test_a_configuration_that_cannot_take_over_is_refused(ring, old_text, new_text, message):
     ring.add_tunnel("r0", "video", "r1", 1000)
@@ -185,3 +185,14 @@ def test_a_start_that_fails_returns_to_the_previous_program(installed, script, m
     wait_until(lambda: installed.call("GET", "/v1/status")[1]["ready"])
     assert installed.get_path_change_time() == changed
     assert "event=restart_failed" in installed.read_log()
+
+
+def test_a_checked_run_accepts_a_restart(ring, tmp_path):
+    workload = write_workload(tmp_path / "workload", make_ring(), [("video", "r0", "r2", 1000)],
+                              [{"at_ms": 4000, "type": "delete_tunnel", "head_end": "r0", "name": "video"}])
+    with subprocess.Popen([POMONA, "--lab", ring.directory, "lab", "run", workload, "--attach"],
+                          stdout=subprocess.PIPE, text=True) as run:
+        wait_until(lambda: ring.fetch("r0", "status")["up_tunnel_count"] == 1)
+        ring.run("router", "restart", "--all")
+        output = run.communicate()[0]
+    assert run.returncode == 0, output

@@ -13,6 +13,7 @@ void print_router_status(const Json& status) {
                         {"Ready", "/ready"},
                         {"Not ready because", "/not_ready_reason"},
                         {"Reload failed", "/configuration_error"},
+                        {"Restart failed", "/restart_error"},
                         {"Certificate expires", "/api_certificate_expiry_unix_us"},
                         {"Links", "/link_count"},
                         {"Links up", "/up_link_count"},

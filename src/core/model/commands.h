@@ -164,6 +164,7 @@ struct CommandError {
   std::string message;
   std::optional<Reason> reason;
   std::vector<TunnelName> blocking_tunnels;  // For Reconfigure: the tunnels that could not move.
+  bool is_postponed = false;  // The call has not started, and can in a moment. The API adds Retry-After.
 };
 
 using CommandResult = std::variant<Done, TunnelResult, PathPreview, TraceResult>;

@@ -10,6 +10,15 @@ namespace pomona {
 namespace {
 
 constexpr std::uint32_t kHandoverVersion = 1;
+// A running router pauses for the export of a sample, which takes a few milliseconds.
+constexpr std::uint32_t kSampleSize = 500;
+
+// The tunnels wait while a handover is built and read.
+google::protobuf::ArenaOptions make_arena_options() {
+  google::protobuf::ArenaOptions options;
+  options.max_block_size = std::size_t{1} << 20U;
+  return options;
+}
 
 void export_link(const HandoverModules& modules, const LinkSettings& link, wire::HandoverLink& encoded) {
   const LinkId id = make_link_id(link.name);
@@ -27,10 +36,27 @@ void export_link(const HandoverModules& modules, const LinkSettings& link, wire:
   }
   encoded.set_measured_delay_us(adjacency.get_delay_monitor().get_measured_delay().count());
   encoded.set_stable_time(adjacency.get_stable_time().time_since_epoch().count());
+  encoded.set_reserved_mbps(modules.ledger.get_link(id).get_reserved_mbps());
+  encoded.set_has_hops(!modules.signaling.get_hops().list_labels(id).empty());
   encoded.set_load_mbps(modules.ledger.get_link(id).get_load_mbps());
   if (const TimePoint expiry = modules.congestion.get_load_expiry(id); expiry != kNever) {
     encoded.set_load_expiry(expiry.time_since_epoch().count());
   }
+}
+
+std::optional<std::string> find_link_conflict(const wire::HandoverLink& encoded,
+                                              const RouterSettings& settings) {
+  const auto link = std::ranges::find(settings.links, encoded.name(), &LinkSettings::name);
+  if (link == settings.links.end() || link->neighbor != encoded.neighbor()) {
+    return encoded.has_hops() ? std::optional(fmt::format(
+                                    "the link {} to {} carries tunnels, but the configuration lacks it",
+                                    encoded.name(), encoded.neighbor()))
+                              : std::nullopt;
+  }
+  return encoded.reserved_mbps() > link->reservable_mbps
+             ? std::optional(fmt::format("the link {} has {} Mbit/s reserved, but its reservable_mbps is {}",
+                                         link->name, encoded.reserved_mbps(), link->reservable_mbps))
+             : std::nullopt;
 }
 
 // Ignores a link that has left the configuration.
@@ -91,9 +117,8 @@ tl::expected<void, std::string> import_records(const wire::Handover& handover, D
   return {};
 }
 
-tl::expected<wire::Handover, std::string> decode_handover(std::string_view bytes,
-                                                          const RouterSettings& settings) {
-  wire::Handover handover;
+tl::expected<void, std::string> decode_handover(std::string_view bytes, const RouterSettings& settings,
+                                                wire::Handover& handover) {
   if (!handover.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return tl::unexpected<std::string>("the handover does not decode");
   }
@@ -108,13 +133,20 @@ tl::expected<wire::Handover, std::string> decode_handover(std::string_view bytes
                                       fmt::join(handover.replicas(), ", "),
                                       fmt::join(settings.replicas, ", ")));
   }
-  return handover;
+  for (const wire::HandoverLink& link : handover.links()) {
+    if (auto conflict = find_link_conflict(link, settings)) {
+      return tl::unexpected(std::move(*conflict));
+    }
+  }
+  return {};
 }
 
 }  // namespace
 
-std::string export_handover(const HandoverModules& modules) {
-  wire::Handover handover;
+std::string export_handover(const HandoverModules& modules, bool is_sample) {
+  google::protobuf::Arena arena(make_arena_options());
+  wire::Handover& handover = *google::protobuf::Arena::CreateMessage<wire::Handover>(&arena);
+  handover.set_sample_size(is_sample ? kSampleSize : 0);
   handover.set_min_reader_version(kHandoverVersion);
   handover.mutable_replicas()->Add(modules.settings.replicas.begin(), modules.settings.replicas.end());
   for (const LinkSettings& link : modules.settings.links) {
@@ -130,9 +162,10 @@ std::string export_handover(const HandoverModules& modules) {
 // All of it precedes the first input, so the router admits nothing before its ledgers are whole.
 tl::expected<void, std::string> import_handover(const HandoverModules& modules, std::string_view bytes,
                                                 const ImportCallbacks& callbacks) {
-  const auto handover = decode_handover(bytes, modules.settings);
-  if (!handover) {
-    return tl::unexpected(handover.error());
+  google::protobuf::Arena arena(make_arena_options());
+  auto* const handover = google::protobuf::Arena::CreateMessage<wire::Handover>(&arena);
+  if (auto result = decode_handover(bytes, modules.settings, *handover); !result) {
+    return result;
   }
   for (const wire::HandoverLink& link : handover->links()) {
     import_link(modules, link, callbacks);

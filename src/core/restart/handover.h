@@ -22,8 +22,9 @@ struct HandoverModules {
   ForwardingTable& forwarding;
 };
 
-// The result is complete only while RestartControl::is_ready(). Otherwise it serves a rehearsal.
-std::string export_handover(const HandoverModules& modules);
+// A sample has few of the hops and tunnels, and serves a rehearsal. The whole requires
+// RestartControl::is_ready().
+std::string export_handover(const HandoverModules& modules, bool is_sample);
 
 struct ImportCallbacks {
   std::function<void(LinkId)> handle_adjacency_up;

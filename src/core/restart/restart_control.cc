@@ -11,6 +11,7 @@ using std::chrono::milliseconds;
 
 // Each check reads every hop, so it runs on a timer and adds nothing to the handling of messages.
 constexpr Duration kCheckInterval = milliseconds(5);
+constexpr Duration kCheckIntervalPerHop{1};
 // A repair or a new LSP has the usual age limits.
 constexpr Duration kRefreshInterval = milliseconds(250);
 // Beyond two round trips: for the Resvs that wait for the forwarder, and for the host's last calls.
@@ -48,14 +49,17 @@ std::optional<CommandError> RestartControl::find_command_error(const Command& co
                                   (phase_ != Phase::kRefreshing && is_write(command)))) {
     return std::nullopt;
   }
-  return CommandError{ErrorCode::kNotReady, fmt::format("{} is restarting", modules_.settings.name)};
+  return CommandError{.code = ErrorCode::kNotReady,
+                      .message = fmt::format("{} is restarting", modules_.settings.name),
+                      .is_postponed = true};
 }
 
 void RestartControl::run_due_work() {
   if (get_now() < next_check_time_) {
     return;
   }
-  next_check_time_ = get_now() + kCheckInterval;
+  next_check_time_ = get_now() + kCheckInterval +
+                     kCheckIntervalPerHop * static_cast<Duration::rep>(modules_.signaling.get_hops().size());
   const std::optional<std::string> obstacle =
       phase_ == Phase::kRefreshing ? modules_.signaling.find_handover_obstacle() : find_obstacle();
   if (obstacle) {
@@ -142,6 +146,15 @@ void RestartControl::fill_status(StatusView& status) const {
                            return retained && retained->is_imported;
                          });
   status.restart_error = error_;
+  status.counters["handovers_imported"] = takeover_end_ == TimePoint::min() ? 0 : 1;
+}
+
+void RestartControl::handle_import() {
+  takeover_end_ = get_now() + kRestartTimeout;
+}
+
+bool RestartControl::is_link_suspended(LinkId link) const {
+  return modules_.link_state.get_adjacencies().find_adjacency(link)->get_retained().has_value();
 }
 
 Adjacency& RestartControl::get_adjacency(const LinkLedger& link) const {

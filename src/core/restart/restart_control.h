@@ -25,6 +25,11 @@ class RestartControl {
   [[nodiscard]] TimePoint get_next_deadline() const { return next_check_time_; }
   // Valid between two slices: whether the process may end now, and pass on export_handover().
   [[nodiscard]] bool is_ready() const;
+  // This process has imported a handover. Its request log catches up while is_taking_over().
+  void handle_import();
+  [[nodiscard]] bool is_taking_over() const { return get_now() < takeover_end_; }
+  // Whether the adjacency of the configured `link` waits for a connection, because either end has restarted.
+  [[nodiscard]] bool is_link_suspended(LinkId link) const;
   void fill_status(StatusView& status) const;
   [[nodiscard]] const HandoverModules& get_modules() const { return modules_; }
 
@@ -50,6 +55,7 @@ class RestartControl {
   TimePoint next_refresh_time_;
   TimePoint announcement_deadline_;
   TimePoint deadline_;
+  TimePoint takeover_end_ = TimePoint::min();
   std::string last_obstacle_;
   std::string error_;  // Why the last restart was given up.
   std::uint64_t synced_sequence_ = 0;

@@ -11,6 +11,9 @@ std::optional<CommandError> Router::Modules::find_read_error() const {
   if (!error && head_end.is_loading()) {
     error = CommandError{ErrorCode::kNotReady, fmt::format("{} is loading its saved tunnels", settings.name)};
   }
+  if (error) {
+    error->is_postponed = restart.is_taking_over();
+  }
   return error;
 }
 

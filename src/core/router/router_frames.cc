@@ -137,7 +137,7 @@ void Router::Modules::receive_ages(LinkId link, const wire::Frame& frame) {
 
 void Router::Modules::fill_ages(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
   EvidenceTable& evidence = signaling.get_evidence();
-  if (evidence.is_pacing_list(link, context.now.monotonic)) {
+  if (restart.is_link_suspended(link) || evidence.is_pacing_list(link, context.now.monotonic)) {
     return;
   }
   const std::vector<std::uint32_t> ages =

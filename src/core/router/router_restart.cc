@@ -8,11 +8,12 @@ bool Router::is_ready_for_handover() const {
 }
 
 std::string Router::export_handover() {
-  return pomona::export_handover(modules_->restart.get_modules());
+  return pomona::export_handover(modules_->restart.get_modules(), /*is_sample=*/!is_ready_for_handover());
 }
 
 tl::expected<void, std::string> Router::import_handover(std::string_view bytes) {
   Modules& modules = *modules_;
+  modules.restart.handle_import();
   return pomona::import_handover(
       modules.restart.get_modules(), bytes,
       {.handle_adjacency_up = [&](LinkId link) { modules.handle_adjacency_up(link); },

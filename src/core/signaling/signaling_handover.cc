@@ -82,7 +82,8 @@ void Signaling::export_hops(wire::Handover& handover) {
   hops_.get_allocator().export_labels(*handover.mutable_labels());
   handover.set_has_forwarder(forwarder_state_ != ForwarderState::kAbsent);
   hops_.for_each_hop([&](const Hop& hop) {
-    if (!is_transferable(hop)) {
+    if ((handover.sample_size() != 0 && std::cmp_equal(handover.hops_size(), handover.sample_size())) ||
+        !is_transferable(hop)) {
       return;
     }
     wire::HandoverHop& encoded = *handover.add_hops();
@@ -119,14 +120,8 @@ tl::expected<void, std::string> Signaling::import_hop(const wire::HandoverHop& e
   const Route& route = path.explicit_route;
   const LinkId in_link = path.hop_index > 0 ? route.at(path.hop_index - 1) : kNoLink;
   const LinkId out_link = path.hop_index < route.size() ? route[path.hop_index] : kNoLink;
-  const auto is_missing = [this](LinkId link) { return link != kNoLink && !lifecycle_.has_adjacency(link); };
-  if (is_missing(in_link) || is_missing(out_link)) {
-    return tl::unexpected(
-        fmt::format("{}/{} uses a link that the configuration lacks", path.name.head_end, path.name.name));
-  }
   if (out_link != kNoLink && !lifecycle_.reserve_link(out_link, path, ReserveMode::kUnreservedOnly)) {
-    return tl::unexpected(fmt::format("the reservations of link {} exceed its reservable_mbps",
-                                      ledger_.get_link(out_link).get_name()));
+    return tl::unexpected(fmt::format("the ledger refuses {}/{}", path.name.head_end, path.name.name));
   }
 
   Downstream downstream = downstream::TailEnd{};

@@ -78,6 +78,9 @@ std::optional<std::string> HeadEnd::find_handover_obstacle() const {
 void HeadEnd::export_tunnels(wire::Handover& handover) const {
   handover.set_has_pending_moves(moves_.has_pending_work());
   for (const auto& [id, tunnel] : table_.get_all()) {
+    if (handover.sample_size() != 0 && std::cmp_equal(handover.tunnels_size(), handover.sample_size())) {
+      return;
+    }
     // A tunnel with neither an LSP nor a restoration has an invalid request, which the loader reports again.
     if (!tunnel->saved || (!tunnel->active && !tunnel->reroute)) {
       continue;

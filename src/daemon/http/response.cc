@@ -21,6 +21,8 @@ HttpResponse make_reply_response(const Reply& reply) {
   HttpResponse response = make_json_response(get_http_status(reply), format_reply_body(reply));
   if (reply && std::holds_alternative<TunnelResult>(*reply)) {
     add_entity_tag(response, std::get<TunnelResult>(*reply).tunnel);
+  } else if (!reply && reply.error().is_postponed) {
+    response.headers.emplace_back("Retry-After", "1");
   }
   return response;
 }

@@ -95,10 +95,7 @@ std::optional<ProcessHandover> Daemon::serve_until_stopped() {
   while (!is_stopping_) {
     host_.run_ready_work();
     if (prepare_handover()) {
-      ProcessHandover handover = export_handover();
-      handover.link_socket = FileDescriptor(dup(transport_.get_listener()));
-      handover.api_socket = FileDescriptor(dup(http_->get_listener().get_socket()));
-      return handover;
+      return finish_handover();
     }
     http_->set_load_shedding(host_.is_shedding_load());
     loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline(), host_.get_batching_end());

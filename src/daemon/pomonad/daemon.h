@@ -59,6 +59,7 @@ class Daemon : private ApiBackend {
   void begin_restart(ReplyHandler handle_reply);
   // Follows each slice. Returns true once the router is ready and the API has answered its open requests.
   bool prepare_handover();
+  ProcessHandover finish_handover();
   // The result has no descriptors.
   ProcessHandover export_handover();
   tl::expected<void, std::string> import_handover(const ProcessHandover& handover);

@@ -53,6 +53,15 @@ bool Daemon::prepare_handover() {
   return false;
 }
 
+ProcessHandover Daemon::finish_handover() {
+  FileDescriptor api_socket(dup(http_->get_listener().get_socket()));
+  http_.reset();  // Nothing would read a request that an idle connection got during the export.
+  ProcessHandover handover = export_handover();
+  handover.link_socket = FileDescriptor(dup(transport_.get_listener()));
+  handover.api_socket = std::move(api_socket);
+  return handover;
+}
+
 ProcessHandover Daemon::export_handover() {
   ProcessHandover handover{host_.get_router().export_handover(), format_router_config(config_),
                            program_path_};

@@ -157,10 +157,7 @@ void EventCollector::fetch_events(const SharedSource& source) {
 void EventCollector::handle_page(const SharedSource& source, UnixTime requested, EventPage page) {
   if (source->boot_id && source->boot_id != page.boot_id) {
     if (source->state != ProcessState::kDead) {
-      log_.add_violation(
-          verify::kLiveness,
-          fmt::format("{} restarted without an injected fault", graph_.get_router_name(source->router)),
-          requested);
+      check_restart(source, requested);
       source->boot_id = page.boot_id;
       source->last_number = 0;
       add_gap(*source);
@@ -191,6 +188,19 @@ void EventCollector::handle_page(const SharedSource& source, UnixTime requested,
   if (source->state == ProcessState::kRunning) {
     fetch_snapshots(source, requested);
   }
+}
+
+// An operator's `router restart` is no crash.
+void EventCollector::check_restart(const SharedSource& source, UnixTime time) {
+  const std::string& name = graph_.get_router_name(source->router);
+  start_query(*source);
+  testbed_.fetch_status(name, [=, this](QueryResult<StatusView> status) {
+    if (!status || status->counters["handovers_imported"] == 0) {
+      log_.add_violation(verify::kLiveness, fmt::format("{} restarted without an injected fault", name),
+                         time);
+    }
+    finish_query(*source);
+  });
 }
 
 // No further events are fetched meanwhile, so the watermark stays at or before the snapshots' entries.

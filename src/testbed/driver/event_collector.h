@@ -62,6 +62,7 @@ class EventCollector {
   void start_due_fetches();
   void fetch_events(const SharedSource& source);
   void handle_page(const SharedSource& source, UnixTime requested, EventPage page);
+  void check_restart(const SharedSource& source, UnixTime time);
   void fetch_snapshots(const SharedSource& source, UnixTime requested);
   void start_query(Source& source);
   void finish_query(Source& source);

@@ -1,0 +1,66 @@
+# Restart without an outage
+
+## The problem
+
+Every upgrade was an outage. Restarting one busy transit router of `pomona-600` interrupted 4,477 tunnels for up to 2.8 s, and 3,585 even after a drain. A rolling upgrade of 600 routers was
+estimated at two hours. The target was no down event, path change or lost write, in 5 minutes. [The protocol page](../docs/protocol/restart.md) has the result.
+
+## Handover or replay
+
+| | A handover | Replay by the neighbors (RFC 3473 section 9, RFC 5063) |
+| --- | --- | --- |
+| When the ledger is whole | Before the first input | After the last neighbor has answered. One silent neighbor blocks all admission, and that state needs its own rules |
+| What neighbors lack | | A head-end's history and `path_changed_unix_us`, the labels' quarantine, loads, and the age limits |
+| Messages | One marker and its echo on each link | Two for each hop, and each must agree with the messages that crossed the restart |
+| Also covers a crash | No | Yes, but then P3 would need an exception, since nobody knows whether the router's switch works |
+
+Only the handover was built. The table is reasoning, not measurement.
+
+**The same process executes the new program.** Envoy and HAProxy start a second process. Under systemd that needs `MAINPID=` and a wider `NotifyAccess=`, and it has known races with `ExecReload=`.
+In a container the main process cannot be replaced at all, and the lab finds its routers by a lock that belongs to the process. After `execve`, none of them sees a change. The price is that the old
+program cannot stay as a fallback. Two things replace it: a rehearsal in a child, and a descriptor of the old program, which the new one executes if its start returns an error. A crash that the
+rehearsal does not show is a router failure. The tests use a mock of systemd's notification socket; no real systemd has run a restart.
+
+## Which state passes
+
+Exporting every state of a hop would tie the schema to repairs and preemptions, which change with each release. So the router waits for a moment at which it has only established hops, and Paths that await their Resv.
+The latter must pass, since a busy router always has some. The neighbors' echo is a consistent cut (Chandy and Lamport), so nothing is stored or replayed: what a neighbor holds is the pending state that it
+already keeps for a slow link. The whole mechanism in the neighbor is a send budget of 0, so a repair pays nothing for it.
+
+| Rejected on paper | Why |
+| --- | --- |
+| Refusing the unfinished setups | A preemption that has notified its victims would harm them for nothing |
+| Storing the Paths that arrive while the others finish | Two neighbors that restart together would each wait for the other's Resvs |
+| Reusing both nonces, so that the adjacency ID returns | Two ends whose announcements cross both retain the adjacency. If the connection then fails, they resume after losing messages. With +2 and −2 the ID returns only if exactly one end has imported |
+
+## Evidence
+
+On a long path the head-end's evidence may be 1.7 s old, which leaves 200 ms. No new message refreshes it: the router sends the LimitUpdate of a repair with a limit of 500 ms, and the routers downstream
+then send early keepalives. That leaves about 1.3 s. The import restores the limits.
+
+A head-end replaces an unconfirmed tunnel at an age of 2.7 s, which is 2.1 s into the restart. The timeout of 2 s makes the restart a failure before that, so no message has to suspend the replacement. Only on links
+with a round trip above 25 ms can the replacement come first, and it is make-before-break.
+
+## Measured
+
+`benchmarks/restart.py`, built with `-O1`, on a machine that was compiling meanwhile. One run each, under 20 writes a second.
+
+| Network | Cores | `--all` | Median and slowest router | Harm | Writes |
+| --- | --- | --- | --- | --- | --- |
+| `pomona-60` | 2 | 9.4 s | 246 and 446 ms | None | 174, no 503 |
+| `pomona-600` | 16 | 46 s | 370 and 615 ms | None | 926, and four 503s |
+
+The roofline of one restart is four round trips (the marker, TCP, TLS and the hello) plus the start of the program. Conflicts leave about five routers side by side on `pomona-600`.
+
+With Open vSwitch on `pomona-60`, a restart of every router lost none of 43,935 packets through 20 tunnels.
+
+## What failed
+
+| Finding | By | Change |
+| --- | --- | --- |
+| The export for the rehearsal stalled a head-end with 100,000 tunnels until its leases expired | A ring with one large head-end | The rehearsal gets 500 hops and tunnels, and each link's totals |
+| A connection that had not resumed yet counted as a link too slow for its evidence | 9 of 8,000 seeds | No ages are listed on it |
+| `lab run --attach` reported the new boot as a crash | Reading the driver | The counter `handovers_imported` |
+
+The handover grows with the state. At `-O1` on 2 cores, a head-end with 30,000 tunnels and a transit router with 40,000 restarted without harm. With 40,000 and 100,000 they took too long, and tunnels read
+`unconfirmed`. The default `max_tunnels` is 20,000. The time is spread over the export, the destructors, the verification of the store, and the import.
