@@ -81,7 +81,7 @@ def restart_process(lab):
     """A function that kills a program of a router's switch, runs an action, and starts it again."""
     replacements = []
 
-    def restart(router, argument, run_action=lambda: None, prefix=()):
+    def restart(router, argument, run_action=lambda: None, prefix=(), suffix=()):
         (process_id, command), = [item for item in list_switch_processes(lab, f"switches/{router}").items()
                                   if argument in item[1]]
         environment = dict(entry.split("=", 1) for entry in
@@ -90,7 +90,7 @@ def restart_process(lab):
         wait_until(lambda: process_id not in list_switch_processes(lab))
         run_action()
         directory = lab.directory / "forwarding" / "switches" / router
-        replacements.append(subprocess.Popen([*prefix, *command], cwd=directory, env=environment))
+        replacements.append(subprocess.Popen([*prefix, *command, *suffix], cwd=directory, env=environment))
     yield restart
     for process in replacements:
         process.kill()
@@ -115,7 +115,7 @@ def test_a_restart_of_every_router_during_resizes_loses_no_packet(lab):
     def restart_and_resize():
         with subprocess.Popen([POMONA, "--lab", lab.directory, "router", "restart", "--all"]) as restart:
             for bandwidth_mbps in itertools.takewhile(lambda _: restart.poll() is None, itertools.count(100)):
-                lab.run("tunnel", "resize", "r0/video", bandwidth_mbps, expected_status=None)
+                lab.run("tunnel", "resize", "r0/video", bandwidth_mbps)
         assert restart.returncode == 0
         wait_until_bridges_equal_tables(lab)
     result = ping_during(lab, restart_and_resize)
@@ -134,6 +134,22 @@ def test_a_cut_acts_on_the_veth_pair_and_the_traffic_returns(lab):
     assert result["sent"] == 5 and result["received"] == 0 and result["longest_gap_ms"] >= 40
     lab.run("lab", "repair", "r1_r2")
     wait_until(lambda: lab.run("lab", "ping", "video", "--count", 1, expected_status=None).returncode == 0)
+
+
+@needs_switch
+def test_a_new_tail_end_is_no_misdelivery(lab):
+    result = ping_during(lab, lambda: lab.run("tunnel", "set", "r0/video", "--to", "r3"))
+    assert "the tail-end has changed from r2 to r3" in result["error"]["message"]
+
+
+@needs_switch
+def test_delivered_frames_have_the_host_mac(lab, restart_process):
+    label, = list_labels(lab, 2)
+    restart_process("r2", "forward", suffix=["--host-mac", "02:00:00:00:00:2a"])
+    packet = f"in_port=link1,mpls,mpls_bos=1,mpls_label={label},mpls_ttl=9"
+    wait_until(lambda: "dst=02:00:00:00:00:2a" in run_in_switch(lab, "r2", "ovs-appctl", "ofproto/trace",
+                                                                "bridge", packet))
+    assert lab.run_json("lab", "ping", "video", "--count", 5, "--interval", "10ms")["received"] == 5
 
 
 @needs_switch

@@ -30,6 +30,17 @@ ExitStatus run_ping(Application& application, const PingCommandOptions& options)
       require_value(application.get_client().call_router(tunnel.head_end, make_tunnel_call(tunnel.name)));
   catch_interrupts();
   const PingResult result = ping_tunnel(lab, tunnel, view.spec.tail_end, options.ping);
+  if (result.misdelivered_count > 0) {
+    const auto last_view =
+        application.get_client().call_router(tunnel.head_end, make_tunnel_call(tunnel.name));
+    if (last_view && last_view->spec.tail_end != view.spec.tail_end) {
+      throw CliError(
+          ExitStatus::kFailed,
+          fmt::format(
+              "the tail-end has changed from {} to {} during the ping, so its packets cannot be counted",
+              view.spec.tail_end, last_view->spec.tail_end));
+    }
+  }
   print_result(application,
                {{"sent", result.sent_count},
                 {"received", result.received_count},
