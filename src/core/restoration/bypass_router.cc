@@ -93,7 +93,7 @@ void BypassRouter::route_hop(Hop& hop) {
     return;
   }
   std::optional<Bypass> bypass = tree_.find_bypass(*path, message.bandwidth_mbps);
-  if (!bypass && !tree_.has_last_resort()) {
+  if (!bypass && !tree_.has_last_resort(message.bandwidth_mbps)) {
     // If full links enclose this router, the first router of the suffix beyond them may have a bypass.
     const auto nodes = std::span(path->nodes).subspan(path->gap_index + 1);
     const auto node = std::ranges::find_if_not(nodes, std::bind_front(&BypassTree::is_reached, &tree_));
@@ -118,7 +118,7 @@ void BypassRouter::route_hop(Hop& hop) {
                path->edges.size() - bypass->merge_index, measure_repair(ted_, path->edges, *bypass));
 }
 
-// The prefix ends at the first failure, and before any router that now lies downstream.
+// The prefix ends before any router that now lies downstream.
 std::optional<BrokenPath> BypassRouter::resolve_path(const Hop& hop, const Route& old_route) const {
   const Graph& graph = ted_.get_graph();
   const auto links = hop.get_downstream_route();
@@ -133,9 +133,8 @@ std::optional<BrokenPath> BypassRouter::resolve_path(const Hop& hop, const Route
       std::ranges::count(suffix_nodes, path.nodes.front()) > 0) {
     return std::nullopt;
   }
-  for (const EdgeIndex edge :
-       ted_.resolve_route(hop.path.head_end, {old_route.begin(), old_route.end() - 1})) {
-    if (is_lost(edge) || std::ranges::count(suffix_nodes, graph.get_edge(edge).to) > 0) {
+  for (const EdgeIndex edge : resolve_prefix(hop.path.head_end, old_route)) {
+    if (std::ranges::count(suffix_nodes, graph.get_edge(edge).to) > 0) {
       break;
     }
     path.edges.push_back(edge);
@@ -148,9 +147,15 @@ std::optional<BrokenPath> BypassRouter::resolve_path(const Hop& hop, const Route
   return path;
 }
 
-bool BypassRouter::is_lost(EdgeIndex edge) const {
-  return ted_.is_suspect(edge) || ted_.is_suspect(ted_.get_graph().get_edge(edge).reverse) ||
-         std::ranges::binary_search(excluded_edges_, edge);
+EdgeList BypassRouter::resolve_prefix(RouterId head_end, const Route& old_route) const {
+  EdgeList edges = ted_.resolve_route(head_end, old_route);
+  edges.resize(std::min(edges.size(), old_route.size() - 1));
+  const auto is_lost = [this](EdgeIndex edge) {
+    return ted_.is_suspect(edge) || ted_.is_suspect(ted_.get_graph().get_edge(edge).reverse) ||
+           std::ranges::binary_search(excluded_edges_, edge);
+  };
+  edges.erase(std::ranges::find_if(edges, is_lost), edges.end());
+  return edges;
 }
 
 // This search obeys the constraints, and takes a drain or a congested link as a last resort.
@@ -212,32 +217,32 @@ Duration BypassRouter::compute_undeclared_round_trip(const Hop& hop) const {
              .age;
 }
 
-// The router before each failure may be waiting: a hop that has lost its bypass does not know whether its
-// RepairResv has arrived, and a suffix may not know that an earlier failure has been repaired.
 void BypassRouter::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {
   ++abandoned_count_;
+  const RepairContext context = make_context(hop);
+  const EdgeList prefix = resolve_prefix(hop.path.head_end, context.old_route);
   const Graph& graph = ted_.get_graph();
-  const auto notify_waiting_routers = [&](const Route& route) {
-    const EdgeList edges = ted_.resolve_route(hop.path.head_end, route);
-    bool was_lost = false;
-    for (std::size_t index = 0; index < edges.size(); ++index) {
-      const bool is_edge_lost = index + 1 == route.size() || is_lost(edges[index]);
-      if (!std::exchange(was_lost, is_edge_lost) && is_edge_lost) {
-        const RouterId router = graph.get_node(graph.get_edge(edges[index]).from).id;
-        wire::AbandonedLsps::Lsp& entry = *abandoned_lsps_[router].mutable_abandoned()->add_lsps();
-        encode_lsp(hop.path.lsp, entry);
-        encode_planned_route(planned_route, entry);
-      }
-    }
-  };
-  const auto& detached = *hop.find_state<upstream::Detached>();
-  if (detached.context) {
-    notify_waiting_routers(detached.context->old_route);
-  }
-  if (detached.lost_link != kNoLink) {
-    notify_waiting_routers(make_context(hop).old_route);
-  }
+  const RouterId router =
+      prefix.empty() ? hop.path.head_end : graph.get_node(graph.get_edge(prefix.back()).to).id;
+  wire::AbandonedLsps::Lsp& entry = *abandoned_lsps_[router].mutable_abandoned()->add_lsps();
+  encode_lsp(hop.path.lsp, entry);
+  encode_planned_route(planned_route, entry);
+  entry.set_head_end(to_integer(hop.path.head_end));
+  entry.set_lost_link(to_integer(context.old_route.back()));
+  entry.set_earlier_lost_link(to_integer(context.earlier_lost_link));
   repair_.abandon_hop(hop);
+}
+
+void BypassRouter::handle_abandoned_lsps(const wire::AbandonedLsps& abandoned) {
+  const RouterId own_id = make_router_id(settings_.name);
+  for (const wire::AbandonedLsps::Lsp& entry : abandoned.lsps()) {
+    const std::array lost_links{LinkId{entry.lost_link()}, LinkId{entry.earlier_lost_link()}};
+    if (!repair_.handle_abandoned_lsp(decode_lsp(entry), lost_links, decode_planned_route(entry)) &&
+        RouterId{entry.head_end()} != own_id) {
+      *abandoned_lsps_[RouterId{entry.head_end()}].mutable_abandoned()->add_lsps() = entry;
+    }
+  }
+  signaling_.resume_waiting_hops();
 }
 
 void BypassRouter::send_abandoned_lsps() {

@@ -22,8 +22,10 @@ class BypassRouter {
 
   void start_planned_repair(Hop& hop, const Bypass& bypass, RepairDelays delays);
   void abandon_lsp(Hop& hop, const PlannedRoute& planned_route);
-  // Tells the routers that wait for the repairs of the abandoned LSPs.
+  void handle_abandoned_lsps(const wire::AbandonedLsps& abandoned);
+  // Sends what the two calls above have to tell other routers.
   void send_abandoned_lsps();
+  [[nodiscard]] bool has_abandoned_lsps() const { return !abandoned_lsps_.empty(); }
 
   // Queues a hop for a search.
   void add_hop(const DetachedHop& detached);
@@ -52,7 +54,8 @@ class BypassRouter {
   // Returns nullopt unless the TED knows the head-end and the links from `hop` on.
   [[nodiscard]] std::optional<BrokenPath> resolve_path(const Hop& hop, const Route& old_route) const;
   [[nodiscard]] std::optional<Bypass> search_exactly(const PathMessage& message, const BrokenPath& path);
-  [[nodiscard]] bool is_lost(EdgeIndex edge) const;
+  // Returns the edges of `old_route` before its first failure.
+  [[nodiscard]] EdgeList resolve_prefix(RouterId head_end, const Route& old_route) const;
   // Lets the router that is `link_count` links downstream search instead.
   void pass_search(Hop& hop, RepairContext context, std::size_t link_count);
   // `splice` has its route up to the merge point, which the last `suffix_size` links of `hop` follow.

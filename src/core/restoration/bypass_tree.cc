@@ -25,10 +25,11 @@ void BypassTree::begin_searches(const BandwidthView& view, std::span<const EdgeI
   view_ = &view;
   now_ = now;
   const Graph& graph = view.get_graph();
-  if (std::exchange(structure_version_, graph.get_structure_version()) != graph.get_structure_version()) {
+  const GraphVersions old_versions = std::exchange(versions_, graph.get_versions());
+  if (old_versions.first != versions_.first) {
     measure_graph();
-    labels_.clear();
-  } else if (start_time_ + kMaxTreeAge < now) {
+  }
+  if (old_versions != versions_ || start_time_ + kMaxTreeAge < now) {
     labels_.clear();
   }
   is_excluded_.assign(graph.get_edges().size(), false);
@@ -66,7 +67,7 @@ std::optional<Bypass> BypassTree::find_bypass(const BrokenPath& path, Mbps bandw
     }
     const NodeIndex branch_point = find_branch_point(path);
     if (branch_point == kNoNode) {
-      if (start_time_ == now_ && min_free_mbps_ <= bandwidth_mbps) {
+      if (is_new || !may_grow(bandwidth_mbps)) {
         return std::nullopt;
       }
       continue;
@@ -76,14 +77,29 @@ std::optional<Bypass> BypassTree::find_bypass(const BrokenPath& path, Mbps bandw
       edges.push_back(labels_[node].next_edge);
     }
     Bypass bypass = trim_to_bypass(graph, path.nodes, path.gap_index, edges);
-    if (is_new || std::ranges::none_of(bypass.edges, [&](EdgeIndex edge) {
-          const Mbps free_mbps = get_free_mbps(edge);
-          return free_mbps < bandwidth_mbps ||
-                 is_last_resort(graph.get_edge(edge), free_mbps, bandwidth_mbps);
-        })) {
+    if (is_new ||
+        std::ranges::all_of(bypass.edges, [&](EdgeIndex edge) { return is_open(edge, bandwidth_mbps); })) {
       return bypass;
     }
   }
+}
+
+bool BypassTree::may_grow(Mbps bandwidth_mbps) {
+  const Graph& graph = view_->get_graph();
+  std::erase_if(skipped_edges_, [&](EdgeIndex edge) { return is_reached(graph.get_edge(edge).from); });
+  return std::ranges::any_of(skipped_edges_, [&](EdgeIndex edge) { return is_open(edge, bandwidth_mbps); });
+}
+
+bool BypassTree::has_last_resort(Mbps bandwidth_mbps) const {
+  return std::ranges::any_of(skipped_edges_, [&](EdgeIndex edge) {
+    return !is_reached(view_->get_graph().get_edge(edge).from) && get_free_mbps(edge) >= bandwidth_mbps;
+  });
+}
+
+bool BypassTree::is_open(EdgeIndex edge, Mbps bandwidth_mbps) const {
+  const Mbps free_mbps = get_free_mbps(edge);
+  return free_mbps >= bandwidth_mbps &&
+         !is_last_resort(view_->get_graph().get_edge(edge), free_mbps, bandwidth_mbps);
 }
 
 void BypassTree::restart_search(NodeIndex root, Mbps bandwidth_mbps) {
@@ -91,7 +107,7 @@ void BypassTree::restart_search(NodeIndex root, Mbps bandwidth_mbps) {
   root_ = root;
   min_free_mbps_ = bandwidth_mbps;
   start_time_ = now_;
-  has_last_resort_ = false;
+  skipped_edges_.clear();
   labels_.assign(view_->get_graph().get_nodes().size(), {});
   labels_[root].cost = 0;
   heap_ = {{0, root}};
@@ -145,11 +161,10 @@ void BypassTree::expand_node(NodeIndex node) {
     }
     const Edge& edge = graph.get_edge(out_edge.reverse);
     const Mbps free_mbps = get_free_mbps(out_edge.reverse);
-    if (free_mbps < min_free_mbps_) {
-      continue;
-    }
-    if (is_last_resort(edge, free_mbps, min_free_mbps_)) {
-      has_last_resort_ = true;
+    if (free_mbps < min_free_mbps_ || is_last_resort(edge, free_mbps, min_free_mbps_)) {
+      if (free_mbps >= 0) {
+        skipped_edges_.push_back(out_edge.reverse);
+      }
       continue;
     }
     // The links with the least room are the first that the repairs of other routers fill.

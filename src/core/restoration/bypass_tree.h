@@ -20,8 +20,8 @@ class BypassTree {
 
   // After a find_bypass without a result: whether `node` has a path to this router,
   [[nodiscard]] bool is_reached(NodeIndex node) const { return labels_[node].is_settled; }
-  // and whether a drained or congested edge had room.
-  [[nodiscard]] bool has_last_resort() const { return has_last_resort_; }
+  // and whether a drained or congested edge from one of the other nodes has room.
+  [[nodiscard]] bool has_last_resort(Mbps bandwidth_mbps) const;
 
  private:
   using Cost = std::uint64_t;  // In percent of a metric of 1.
@@ -34,6 +34,9 @@ class BypassTree {
   };
 
   void measure_graph();
+  // Whether a complete tree would reach further nodes if it were built again for `bandwidth_mbps`.
+  bool may_grow(Mbps bandwidth_mbps);
+  [[nodiscard]] bool is_open(EdgeIndex edge, Mbps bandwidth_mbps) const;
   void restart_search(NodeIndex root, Mbps bandwidth_mbps);
   // Returns the router of the prefix with the cheapest repaired path, or kNoNode.
   NodeIndex find_branch_point(const BrokenPath& path);
@@ -47,8 +50,8 @@ class BypassTree {
   const BandwidthView* view_ = nullptr;
   std::vector<bool> is_excluded_;
 
-  std::uint64_t structure_version_ = 0;  // Of the graph that the labels and the means describe.
-  Mbps narrow_mbps_ = 0;  // An edge with this much free bandwidth has half of the largest penalty.
+  GraphVersions versions_;  // Of the graph that the labels and the means describe.
+  Mbps narrow_mbps_ = 0;    // An edge with this much free bandwidth has half of the largest penalty.
   Cost hop_cost_ = 0;
   Cost narrow_cost_ = 0;
   Cost lookahead_cost_ = 0;
@@ -57,8 +60,8 @@ class BypassTree {
   Mbps min_free_mbps_ = 0;  // Of each edge of the tree, when it was added.
   TimePoint now_;
   TimePoint start_time_;
-  bool has_last_resort_ = false;
-  std::vector<Label> labels_;  // By node. Empty if there is no tree.
+  std::vector<EdgeIndex> skipped_edges_;  // They were full, drained or congested.
+  std::vector<Label> labels_;             // By node. Empty if there is no tree.
   std::vector<std::pair<Cost, NodeIndex>> heap_;
 };
 

@@ -34,9 +34,7 @@ Restoration::Restoration(Context& context, const RouterSettings& settings, TeDat
       notifier_(ted),
       router_(context, settings, ted, signaling) {
   datagrams.add_handler(wire::DatagramPayload::kAbandoned, [this](const auto& payload, auto&& /*bytes*/) {
-    for (const wire::AbandonedLsps::Lsp& lsp : payload.abandoned().lsps()) {
-      repair_.handle_abandoned_lsp(decode_lsp(lsp), decode_planned_route(lsp));
-    }
+    router_.handle_abandoned_lsps(payload.abandoned());
   });
 }
 
@@ -65,10 +63,11 @@ void Restoration::run_due_work() {
     signaling_.resume_waiting_hops();
     take_detached_hops();
   }
+  router_.send_abandoned_lsps();
 }
 
 TimePoint Restoration::get_next_deadline() const {
-  if (router_.has_queued_hops()) {
+  if (router_.has_queued_hops() || router_.has_abandoned_lsps()) {
     return context_.now.monotonic;
   }
   return std::min(repair_.get_next_deadline(), detached_hops_.empty() ? kNever : get_diagnosis_deadline());
@@ -125,7 +124,6 @@ void Restoration::repair_detached_hops() {
   if (planned_repair_count_ == earlier_repair_count && router_.has_queued_hops()) {
     router_.route_queued_hops();
   }
-  router_.send_abandoned_lsps();
 }
 
 void Restoration::handle_feedback(const wire::RepairFeedback& feedback) {

@@ -18,12 +18,19 @@ constexpr WorkUnits kHopStepUnits = 1;
 // A tunnel reads up until its PathErr has arrived, so the timers may spend the budget of this many slices.
 constexpr WorkUnits kTimerBudgetMultiple = 8;
 
-// Only a hop before the failure has the lost link in its route, so a bypass that joins it closes no loop. The
-// hop no longer has it if another repair has arrived first.
+// Only a hop before a failure has its link in the route. It no longer has once another repair has arrived.
+std::optional<std::uint32_t> find_lost_index(const Hop& hop, std::span<const LinkId> lost_links) {
+  const auto route = hop.get_downstream_route();
+  const auto link = std::ranges::find_first_of(route, lost_links);
+  return link == route.end() ? std::nullopt
+                             : std::optional<std::uint32_t>(hop.path.hop_index + (link - route.begin()));
+}
+
+// A bypass that joins such a hop closes no loop.
 bool lies_before_failure(const Hop& hop, const wire::RepairResv& resv) {
-  return std::ranges::any_of(hop.get_downstream_route(), [&](LinkId link) {
-    return link == LinkId{*resv.old_links().rbegin()} || link == LinkId{resv.earlier_lost_link()};
-  });
+  return find_lost_index(hop,
+                         std::array{LinkId{*resv.old_links().rbegin()}, LinkId{resv.earlier_lost_link()}})
+      .has_value();
 }
 
 void replace_upstream_route(Hop& hop, Route route) {
@@ -92,11 +99,23 @@ void SegmentRepair::record_progress(const Hop& hop) {
   }
 }
 
-void SegmentRepair::handle_abandoned_lsp(LspId lsp, PlannedRoute planned_route) {
-  if (Hop* hop = hops_.find(lsp); hop != nullptr && hop->has_state<downstream::Broken>()) {
-    record_progress(*hop);
-    lifecycle_.fail_hop(*hop, std::move(planned_route));
+bool SegmentRepair::handle_abandoned_lsp(LspId lsp, std::span<const LinkId> lost_links,
+                                         PlannedRoute planned_route) {
+  Hop* hop = hops_.find(lsp);
+  if (hop == nullptr || hop->has_state<upstream::Detached>()) {
+    return false;
   }
+  const std::optional<std::uint32_t> lost_index = find_lost_index(*hop, lost_links);
+  if (lost_index && hop->is_established()) {
+    record_progress(*hop);
+    lifecycle_.send_downstream(*hop, PathTearMessage{lsp});
+    lifecycle_.forward_error(
+        *hop, {.lsp = lsp,
+               .hop_index = hop->has_state<downstream::Broken>() ? hop->path.hop_index : *lost_index,
+               .recorded_route = hop->path.explicit_route,
+               .planned_route = std::move(planned_route)});
+  }
+  return true;
 }
 
 void SegmentRepair::handle_message(SpliceMessage splice, LinkId link) {

@@ -44,8 +44,9 @@ class SegmentRepair {
   // What the owner of the incoming `link` can still admit, by the hops that arrive on it.
   [[nodiscard]] Mbps estimate_incoming_free_mbps(LinkId link) const;
   void abandon_hop(Hop& hop) { lifecycle_.tear_down_hop(hop); }
-  // A router downstream has abandoned `lsp`. Does nothing unless its hop is Broken.
-  void handle_abandoned_lsp(LspId lsp, PlannedRoute planned_route);
+  // A router beyond `lost_links` has abandoned `lsp`, which ends unless a repair has taken it off them.
+  // Returns false if this router has no hop that could tell the head-end.
+  bool handle_abandoned_lsp(LspId lsp, std::span<const LinkId> lost_links, PlannedRoute planned_route);
   // The timeouts of Broken hops count from `time` at the earliest.
   void postpone_timeouts(TimePoint time) { wait_start_ = std::max(wait_start_, time); }
   // A message is about to end the state of `hop`. If that is Broken, the repairs of the other Broken hops are

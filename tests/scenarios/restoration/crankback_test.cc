@@ -96,5 +96,22 @@ TEST_F(Crankback, SuffixLearnsTheReroutedPath) {
   expect_repaired({"ab", "bz", "ze"});
 }
 
+// Router e believes that the LSP crosses b and c until the RouteUpdate of the first repair.
+TEST_F(Crankback, SecondFailureBehindTheMergePointIsRepairedOrReportedAtOnce) {
+  for (const bool has_bypass : {true, false}) {
+    for (const Duration gap : {2ms, 4ms, 6ms, 10ms, 50ms, 250ms}) {
+      start_line({{.name = "ad", .metric = 31},
+                  {.name = "de2", .capacity_mbps = has_bypass ? 1000 : 1, .metric = 20}});
+      cut_link("ab");
+      run_for(gap);
+      cut_link("de");
+      run_for(25ms);
+
+      EXPECT_EQ(get_path("a/t"), has_bypass ? LinkNames({"ad", "de2"}) : LinkNames()) << gap.count();
+      TearDown();
+    }
+  }
+}
+
 }  // namespace
 }  // namespace pomona

@@ -238,13 +238,17 @@ TEST_F(SegmentRepairTest, ArrivingRepairExtendsTheWaitOfTheOthersButATimeoutDoes
   EXPECT_EQ(routers.at('b').signaling.get_hops().size(), 1);
 }
 
-TEST_F(SegmentRepairTest, AbandonmentEndsOnlyABrokenHopAndCarriesThePlannedRoute) {
+TEST_F(SegmentRepairTest, AbandonmentEndsOnlyAnLspWithTheLostLinkAndCarriesThePlannedRoute) {
   const LspId lsp = add_lsp("t", 100);
-  get_repair('b').handle_abandoned_lsp(lsp, Route{});
+  EXPECT_TRUE(get_repair('b').handle_abandoned_lsp(lsp, make_route({"bx"}), Route{}));
+  EXPECT_FALSE(get_repair('x').handle_abandoned_lsp(lsp, make_route({"cd"}), Route{}));
   EXPECT_THAT(deliver_all(), IsEmpty());
-  cut_link("bc");
-  get_repair('b').handle_abandoned_lsp(lsp, make_route({"ab", "bd"}));
-  EXPECT_EQ(std::get<PathErrMessage>(deliver_all().at(0)).planned_route, make_route({"ab", "bd"}));
+
+  EXPECT_TRUE(get_repair('b').handle_abandoned_lsp(lsp, make_route({"cd"}), make_route({"ab", "bd"})));
+  const auto error = std::get<PathErrMessage>(deliver_all().at(0));
+  EXPECT_EQ(error.hop_index, 2);
+  EXPECT_EQ(error.planned_route, make_route({"ab", "bd"}));
+  EXPECT_THAT(list_reserved_directions(), IsEmpty());
 }
 
 TEST_F(SegmentRepairTest, LspThatOnlyItsHeadEndRoutesFailsWithoutAWait) {
