@@ -811,6 +811,8 @@ components:
         delay_us: {type: integer}
         unstable: {type: boolean, description: "The link keeps failing, so optional moves avoid it."}
         measured_delay_us: {type: integer, description: "Present while it is so far above `delay_us` that paths count it instead."}
+        keepalive_interval_ms: {type: integer, description: "Present if the link's configuration sets it."}
+        hold_time_ms: {type: integer, description: "Present if the link's configuration sets it."}
         load_age_us: {type: integer, description: "The time since the load feed's last sample. Absent if it has sent none."}
         claims:
           $ref: "#/components/schemas/Reservations"

@@ -11,6 +11,8 @@ Each entry records a design decision: the problem, the options with their number
 | [protocol](protocol.md) | Why not IS-IS and RSVP-TE? |
 | [flooding](flooding.md) | How do topology and bandwidth records reach 600 routers in few frames? |
 | [whole-graph-searches](whole-graph-searches.md) | How does a router avoid searching the whole graph after each change? |
+| [keepalive-datagrams](keepalive-datagrams.md) | What does an idle link cost, and how does it survive a lost packet? |
+| [link-timers](link-timers.md) | How soon can a silent cut be detected? |
 | [measured-link-delay](measured-link-delay.md) | What if a link is far longer than its `delay_us`? |
 | [send-window](send-window.md) | How do keepalives pass a slow link that is full? |
 | [evidence](evidence.md) | How does a head-end notice a failure that nobody reports? |

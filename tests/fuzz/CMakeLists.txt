@@ -13,7 +13,7 @@ add_library(fuzz_support STATIC frame_corruption.cc fuzz_network.cc message_edit
 target_compile_definitions(fuzz_support PRIVATE POMONA_WIRE_DESCRIPTORS="${descriptors}")
 # The full protobuf library, which has reflection, comes first: it contains the lite library that `wire` links.
 target_link_libraries(fuzz_support PUBLIC protobuf::libprotobuf
-  api config deployment files forwarder http placement test_support testbed_sim topology_import wire workload absl::strings)
+  api config deployment files forwarder http placement test_support testbed_sim topology_import transport wire workload absl::strings)
 
 add_custom_target(fuzzers)
 file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)

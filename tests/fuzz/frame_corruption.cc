@@ -133,6 +133,10 @@ void run_script(FrameKind kind, const Script& script, WireSchema& schema, FrameW
       for (LinkFrame& frame : output.link_frames) {
         frame.bytes = walker.walk_bytes(schema.get_type("Frame"), frame.bytes);
       }
+      for (LinkFrame& datagram : output.link_datagrams) {
+        const std::string bytes = walker.walk_bytes(schema.get_type("Frame"), datagram.bytes);
+        datagram.bytes = bytes.size() <= kMaxLinkDatagramBytes ? bytes : datagram.bytes;
+      }
       return;
     }
     for (SessionFrame& frame : output.session_frames) {

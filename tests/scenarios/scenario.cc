@@ -30,7 +30,8 @@ Topology make_topology(const std::vector<ScenarioLink>& links) {
                               .metric = link.metric,
                               .delay = link.delay,
                               .srlgs = link.srlgs,
-                              .admin_groups = link.admin_groups});
+                              .admin_groups = link.admin_groups,
+                              .timers = link.timers});
     routers.insert({topology.links.back().a, topology.links.back().b});
   }
   for (const std::string& router : routers) {

@@ -21,6 +21,7 @@ struct ScenarioLink {
   Duration delay = 1ms;
   std::vector<std::string> srlgs;
   std::vector<std::string> admin_groups;
+  LinkTimers timers;
 };
 
 // Two disjoint paths from a to d: the shorter one over b, and one over c.

@@ -16,7 +16,7 @@ std::optional<std::string> find_outdated_link(const RouterConfig& config,
                                               const std::vector<LinkView>& links) {
   const auto get_attributes = [](const auto& link) {
     return std::tuple(link.neighbor, link.capacity_mbps, link.reservable_mbps, link.metric, link.delay,
-                      std::set(link.srlgs.begin(), link.srlgs.end()),
+                      link.timers, std::set(link.srlgs.begin(), link.srlgs.end()),
                       std::set(link.admin_groups.begin(), link.admin_groups.end()));
   };
   for (const LinkSettings& expected : config.settings.links) {

@@ -15,6 +15,10 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   add_plan_options(command, options.plan);
   command.add_option("--host", options.settings.local_host, "This machine's name in the hosts file");
   command.add_flag("--delay,!--no-delay", options.settings.has_link_delay, "Emulate each link's delay_us");
+  command
+      .add_option("--loss", options.settings.loss_percent,
+                  "Emulate the loss of this percentage of each link's packets")
+      ->check(CLI::Range(0.0, 100.0));
   command.add_flag("--forwarding", options.settings.has_switches,
                    "Also carry real packets, with Open vSwitch; needs root");
   command.add_flag("--fresh", options.clears_data, "First delete the routers' data directories and logs");

@@ -31,6 +31,9 @@ void add_link_end(std::map<std::string, TopologyLink>& links, const std::string&
                           view.admin_groups};
   const LinkDirection other = is_new ? own : get_link_direction(link, view.neighbor);
   set_link_directions(link, router == a ? own : other, router == a ? other : own);
+  // A link uses the larger value of its two ends.
+  link.timers = {std::max(link.timers.keepalive_interval_ms, view.timers.keepalive_interval_ms),
+                 std::max(link.timers.hold_time_ms, view.timers.hold_time_ms)};
   for (const std::string& srlg : view.srlgs) {
     if (std::ranges::count(link.srlgs, srlg) == 0) {
       link.srlgs.push_back(srlg);

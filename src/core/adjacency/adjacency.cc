@@ -10,10 +10,13 @@ namespace pomona {
 namespace {
 
 constexpr Duration kProbeSuspensionTime = std::chrono::minutes(1);
-// The backlog of one long slice makes the next one longer. See journal/bugs/overload_collapses_network.md.
-constexpr int kTermPerRenewalAge = 4;
-// The peak of a renewal's age falls by 1 s in this many seconds.
-constexpr int kRenewalAgeDecayDivisor = 8;
+// Of one connection, which would need 30 years at 1,000 frames a second.
+constexpr std::uint64_t kMaxSignalingCount = std::uint64_t{1} << 40U;
+
+// Only such a frame can give a label to another LSP or route.
+bool has_signaling_part(const wire::Frame& frame) {
+  return frame.has_signaling() || frame.has_signaling_fragment();
+}
 
 // A name from the wire reaches the log only if it is valid.
 std::string_view get_printable_name(std::string_view name) {
@@ -37,14 +40,15 @@ std::optional<std::string> find_version_error(const wire::Hello& hello) {
 
 Adjacency::Adjacency(std::string router, const LinkSettings& link, const Timers& timers)
     : link_(make_link_id(link.name)),
-      timers_(timers),
+      timers_(apply_link_timers(timers, link.timers)),
       router_(std::move(router)),
       link_name_(link.name),
       neighbor_(link.neighbor) {
   delay_monitor_.set_declared_delay(link.delay);
 }
 
-void Adjacency::reconfigure(const LinkSettings& link, const Timers& timers) {
+void Adjacency::reconfigure(const LinkSettings& link, const Timers& router_timers) {
+  const Timers timers = apply_link_timers(router_timers, link.timers);
   if (connection_ && (timers != timers_ || link.delay != delay_monitor_.get_declared_delay())) {
     connection_->has_sent_timers = false;
   }
@@ -53,11 +57,13 @@ void Adjacency::reconfigure(const LinkSettings& link, const Timers& timers) {
 }
 
 void Adjacency::open_connection(TimePoint now, std::uint64_t nonce, std::uint64_t boot_id) {
+  earlier_signaling_count_ += kMaxSignalingCount;
   connection_ = Connection{.lease = Lease(now, {.hold_time = get_handshake_timeout(timers_)}),
                            .pacer = FramePacer(2 * delay_monitor_.get_declared_delay(), nonce),
                            .nonce = retained_ ? retained_->nonce : nonce,
                            .boot_id = boot_id};
   delay_monitor_.restart_measurement(nonce);
+  update_expiry();
   // A token bucket passes the first probes at once, and the next one would end this adjacency too.
   if (now < probe_lost_at_ + kProbeSuspensionTime) {
     connection_->pacer.get_window().disable_probes();
@@ -67,7 +73,7 @@ void Adjacency::open_connection(TimePoint now, std::uint64_t nonce, std::uint64_
 void Adjacency::close_connection(TimePoint now) {
   if (is_up()) {
     damper_.record_loss(now);
-    if (connection_->pacer.get_window().has_overdue_probe(now, get_negotiated_timers())) {
+    if (connection_->pacer.get_window().has_overdue_probe(now, get_window_timers())) {
       probe_lost_at_ = now;
     }
   }
@@ -99,31 +105,17 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
     connection.is_handshake_reply_due = true;
   }
   apply_peer_timers(frame.lease());
-  const Timers timers = get_negotiated_timers();
-  const TimePoint old_expiry = connection.lease.get_expiry();
-  if (auto result = connection.lease.handle_message(frame.lease(), std::min(now, arrival_time), timers);
+  if (frame.lease().datagram_number() != 0) {
+    return tl::unexpected<std::string>("a frame of the stream has a datagram_number");
+  }
+  if (auto result = handle_lease(frame.lease(), now, std::min(now, arrival_time), network_link_count);
       !result) {
     return result;
   }
-  record_renewal(old_expiry, now);
-  if (auto result = connection.pacer.handle_frame(frame, std::min(now, arrival_time),
-                                                  {timers, network_link_count, grace_.base > Duration{}});
-      !result) {
+  connection.received_signaling_count += has_signaling_part(frame) ? 1 : 0;
+  if (auto result = connection.pacer.handle_frame(frame); !result) {
     return result;
   }
-  if (frame.lease().echo_timestamp_us() != 0) {
-    const TimePoint echoed_at = connection.lease.get_timing().echoed_at;
-    const Duration echo_delay(
-        std::min<std::uint64_t>(frame.lease().echo_delay_us(), (now - echoed_at).count()));
-    connection.is_outbound_broken =
-        connection.pacer.get_window().get_oldest_departure_time() < echoed_at + echo_delay - timers.hold_time;
-    delay_monitor_.record_sample({.sent_at = echoed_at,
-                                  .round_trip = connection.lease.get_last_round_trip(),
-                                  .has_waited = frame.lease().is_backlogged() || is_backlogged(),
-                                  .may_be_slow = !connection.pacer.get_window().has_proven_high_rate()},
-                                 now);
-  }
-  connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers);
   if (frame.lease().adjacency_id() == 0) {
     return {};  // The peer is not ready.
   }
@@ -164,46 +156,11 @@ bool Adjacency::detect_duplicate_neighbor(const wire::Frame& frame, TimePoint no
   return true;
 }
 
-void Adjacency::extend_lease(const wire::Lease& message, TimePoint now) {
-  apply_peer_timers(message);
-  const TimePoint old_expiry = connection_->lease.get_expiry();
-  connection_->lease.extend_term(message, now, get_negotiated_timers());
-  record_renewal(old_expiry, now);
-}
-
-// Only a renewal changes the peak, so silence neither extends nor shortens a lease.
-void Adjacency::record_renewal(TimePoint old_expiry, TimePoint now) {
-  Connection& connection = *connection_;
-  if (const Duration extension = connection.lease.get_expiry() - old_expiry; extension > Duration{}) {
-    const Duration hold_time = get_negotiated_timers().hold_time;
-    connection.peak_renewal_age = std::max(now - (old_expiry - hold_time),
-                                           connection.peak_renewal_age - extension / kRenewalAgeDecayDivisor);
-    connection.is_outbound_broken = false;
-    connection.renewal_grace = kTermPerRenewalAge * connection.peak_renewal_age - hold_time;
-  }
-}
-
 TimePoint Adjacency::get_expiry() const {
   if (retained_ || !connection_) {
     return retained_ ? retained_->deadline : kNever;
   }
-  if (connection_->is_outbound_broken) {
-    return connection_->lease.get_expiry();
-  }
-  return connection_->lease.get_expiry() +
-         std::max(grace_.base, std::min(connection_->renewal_grace, grace_.max_renewal_grace));
-}
-
-void Adjacency::handle_keepalive_tick(LeaseGrace grace, bool is_overloaded) {
-  grace_ = grace;
-  is_overloaded_ = is_overloaded;
-  request_keepalive();
-}
-
-void Adjacency::request_keepalive() {
-  if (connection_) {
-    connection_->is_keepalive_due = true;
-  }
+  return connection_->expiry;
 }
 
 void Adjacency::set_writable(bool is_writable) {
@@ -218,7 +175,11 @@ bool Adjacency::needs_frame(TimePoint now) const {
 }
 
 TimePoint Adjacency::get_send_time() const {
-  return std::min({get_keepalive_time(), connection_->pacer.get_send_time(may_send_payload()),
+  return std::min(get_keepalive_time(), get_stream_time());
+}
+
+TimePoint Adjacency::get_stream_time() const {
+  return std::min({get_poll_time(), connection_->pacer.get_send_time(may_send_payload()),
                    may_probe_delay() ? delay_monitor_.get_probe_time() : kNever,
                    has_restart_notice() ? TimePoint{} : kNever});
 }
@@ -236,7 +197,7 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
     hello.set_nonce(connection.nonce);
     hello.set_boot_id(connection.boot_id);
   }
-  connection.lease.fill_message(*frame.mutable_lease(), now);
+  fill_lease(*frame.mutable_lease(), now);
   if (!std::exchange(connection.has_sent_timers, true)) {
     wire::LinkTimers& timers = *frame.mutable_lease()->mutable_timers();
     timers.set_keepalive_interval_us(static_cast<std::uint32_t>(timers_.keepalive_interval.count()));
@@ -245,26 +206,28 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
   }
   connection.has_sent_ready = is_ready(now);
   frame.mutable_lease()->set_adjacency_id(connection.has_sent_ready ? compute_id() : 0);
-  frame.mutable_lease()->set_is_backlogged(is_backlogged());
   connection.is_handshake_reply_due = false;
   connection.is_keepalive_due = false;
   return is_keepalive;
 }
 
-bool Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
+void Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
   Connection& connection = *connection_;
-  bool is_urgent = connection.pacer.finish_frame(frame, now, may_send_payload());
-  is_urgent |= connection.restart.finish_frame(frame, is_signaling_sent());
+  connection.pacer.finish_frame(frame, now, may_send_payload());
+  connection.restart.finish_frame(frame, is_signaling_sent());
+  connection.sent_signaling_count += has_signaling_part(frame) ? 1 : 0;
   // Ages alone can keep a socket full. Other payload then joins them, within the window.
   if (!connection.is_writable) {
     connection.blocked_age_bytes += measure_age_bytes(frame);
     connection.is_writable = connection.blocked_age_bytes >= connection.pacer.get_window().get_size_bytes();
   }
-  if (may_probe_delay() && delay_monitor_.take_probe(now)) {
+  const bool is_probe = may_probe_delay() && delay_monitor_.take_probe(now);
+  if (take_poll(now) || is_probe) {
     frame.mutable_lease()->set_requests_ack(true);
-    return true;
   }
-  return is_urgent;
+  if (connection.silence.get_expiry() != kNever) {
+    update_expiry();
+  }
 }
 
 bool Adjacency::is_backlogged() const {
@@ -279,17 +242,6 @@ SendBudgets Adjacency::get_send_budgets() const {
     budgets.signaling_bytes = budgets.plan_bytes = 0;
   }
   return may_send_payload() ? budgets : SendBudgets{.age_bytes = budgets.age_bytes};
-}
-
-// Overdue evidence causes a tick every few milliseconds. On a slow link, those keepalives would queue until
-// the lease expires, so a full window admits only one for each keepalive_interval.
-TimePoint Adjacency::get_keepalive_time() const {
-  if (!connection_->is_keepalive_due) {
-    return kNever;
-  }
-  return connection_->pacer.get_budgets().age_bytes > 0
-             ? TimePoint{}
-             : connection_->lease.get_last_send_time() + timers_.keepalive_interval;
 }
 
 std::uint64_t Adjacency::get_id() const {
@@ -307,6 +259,7 @@ TimePoint Adjacency::get_next_deadline() const {
 LinkTiming Adjacency::get_timing() const {
   LinkTiming timing = connection_->lease.get_timing();
   timing.round_trip = std::max(timing.round_trip, 2 * delay_monitor_.get_declared_delay());
+  timing.signaling_count = earlier_signaling_count_ + connection_->received_signaling_count;
   return timing;
 }
 

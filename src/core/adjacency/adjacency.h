@@ -7,12 +7,15 @@
 
 #include <optional>
 
+#include "core/adjacency/datagram_path.h"
 #include "core/adjacency/delay_monitor.h"
 #include "core/adjacency/flap_damper.h"
 #include "core/adjacency/frame_pacer.h"
 #include "core/adjacency/lease.h"
 #include "core/adjacency/restart_handshake.h"
+#include "core/adjacency/silence_timer.h"
 #include "core/model/identifiers.h"
+#include "core/model/output.h"
 #include "core/model/overload_policy.h"
 #include "core/wire/frame.pb.h"
 
@@ -25,7 +28,7 @@ class Adjacency {
  public:
   Adjacency(std::string router, const LinkSettings& link, const Timers& timers);
   // `link` has the same name and neighbor as before.
-  void reconfigure(const LinkSettings& link, const Timers& timers);
+  void reconfigure(const LinkSettings& link, const Timers& router_timers);
 
   void open_connection(TimePoint now, std::uint64_t nonce, std::uint64_t boot_id = 0);
   void close_connection(TimePoint now);
@@ -42,9 +45,9 @@ class Adjacency {
   void extend_lease(const wire::Lease& message, TimePoint now);
   // The arguments apply until the next tick.
   void handle_keepalive_tick(LeaseGrace grace = {}, bool is_overloaded = false);
-  void raise_max_renewal_grace(Duration grace) {
-    grace_.max_renewal_grace = std::max(grace_.max_renewal_grace, grace);
-  }
+  void raise_max_renewal_grace(Duration grace);
+  // See SilenceTimer::record_lag.
+  void record_lag(TimePoint due_time, Duration grace);
   void request_keepalive();
   void set_writable(bool is_writable);
 
@@ -52,7 +55,22 @@ class Adjacency {
   // Returns whether the added part only renews the lease.
   bool fill_frame(wire::Frame& frame, TimePoint now);
   // Follows fill_frame and all payload. See FramePacer::finish_frame.
-  bool finish_frame(wire::Frame& frame, TimePoint now);
+  void finish_frame(wire::Frame& frame, TimePoint now);
+
+  // In adjacency_datagrams.cc. These require a connection.
+  // Requires is_up(). Removes the digests if they are outdated, and the ages if they must wait for the
+  // stream.
+  tl::expected<void, std::string> handle_datagram(wire::Frame& frame, TimePoint now,
+                                                  TimePoint arrival_time = kNever,
+                                                  std::ptrdiff_t network_link_count = 1);
+  // `message` is that of a datagram.
+  [[nodiscard]] AgeOrigin get_age_origin(const wire::Lease& message) const;
+  // Returns the ages that have waited for the frames handled so far.
+  std::vector<EarlyAges> take_early_ages();
+  // Replaces finish_frame for a frame that is only a keepalive, unless it returns false.
+  bool send_as_datagrams(wire::Frame& frame, TimePoint now, std::vector<LinkFrame>& datagrams);
+  // Follows finish_frame. If that frame had the keepalive of a tick, a datagram renews the lease too.
+  void add_due_datagram(TimePoint now, std::vector<LinkFrame>& datagrams);
 
   [[nodiscard]] LinkId get_link() const { return link_; }
   [[nodiscard]] const std::string& get_link_name() const { return link_name_; }
@@ -66,7 +84,13 @@ class Adjacency {
   // Returns 0 unless the adjacency is up or retained.
   [[nodiscard]] std::uint64_t get_id() const;
   [[nodiscard]] TimePoint get_expiry() const;
+  // The cause of an end at get_expiry().
+  [[nodiscard]] std::string_view describe_expiry() const;
   [[nodiscard]] TimePoint get_next_deadline() const;
+  // When a keepalive without ages is due between two ticks, or kNever.
+  [[nodiscard]] TimePoint get_heartbeat_time() const {
+    return connection_ ? connection_->heartbeat_time : kNever;
+  }
   [[nodiscard]] bool is_keepalive_due() const { return connection_ && connection_->is_keepalive_due; }
   // Requires a connection.
   [[nodiscard]] LinkTiming get_timing() const;
@@ -95,10 +119,19 @@ class Adjacency {
   void import_measurements(Duration measured_delay, TimePoint stable_time);
 
  private:
+  enum class DatagramNeed : std::uint8_t { kNone, kKeepalive, kPoll };
+
   struct Connection {
     Lease lease;
     FramePacer pacer;
     RestartHandshake restart;
+    DatagramPath datagrams;
+    SilenceTimer silence;
+    TimePoint expiry;  // update_expiry computes these two.
+    TimePoint poll_time = kNever;
+    TimePoint heartbeat_time = kNever;
+    std::uint64_t sent_signaling_count = 0;  // The frames with signaling.
+    std::uint64_t received_signaling_count = 0;
     std::uint64_t nonce = 0;
     std::uint64_t boot_id = 0;
     std::uint64_t unchecked_peer_boot_id = 0;  // From the hello until the first echo.
@@ -113,6 +146,8 @@ class Adjacency {
     // The peer runs, but has not received a frame that left a hold time earlier. No lack of CPU time explains
     // that, so the lease gets no grace.
     bool is_outbound_broken = false;
+    bool is_stream_stalled = false;  // Only datagrams have reached the peer for seconds.
+    bool has_polled = false;         // Since `poll_time`.
     bool has_sent_timers = false;
     bool has_sent_hello = false;
     bool has_sent_ready = false;
@@ -120,22 +155,42 @@ class Adjacency {
     bool is_writable = true;
     bool is_handshake_reply_due = false;
     bool is_keepalive_due = false;
+    bool is_tick_due = false;  // No frame has left since the last tick.
+    DatagramNeed datagram_need = DatagramNeed::kNone;
   };
 
   [[nodiscard]] tl::expected<void, std::string> check_hello(const wire::Hello& hello) const;
   void apply_peer_timers(const wire::Lease& message);
   [[nodiscard]] bool is_backlogged() const;
-  void record_renewal(TimePoint old_expiry, TimePoint now);
   [[nodiscard]] bool may_send_payload() const { return is_up() && connection_->is_writable; }
   [[nodiscard]] bool may_probe_delay() const { return is_up() && !is_backlogged(); }
-  // When a keepalive, a probe or the pacer needs a frame, or kNever. Requires a connection.
+  // When a frame is due, or kNever. Requires a connection.
   [[nodiscard]] TimePoint get_send_time() const;
-  [[nodiscard]] TimePoint get_keepalive_time() const;
+  // The same, without the keepalives that a datagram can carry.
+  [[nodiscard]] TimePoint get_stream_time() const;
   [[nodiscard]] std::uint64_t compute_id() const;
   [[nodiscard]] bool is_ready(TimePoint now) const;
   [[nodiscard]] bool has_handshake_message(TimePoint now) const;
   [[nodiscard]] bool is_signaling_sent() const;
   [[nodiscard]] bool has_restart_notice() const;
+  void add_datagram(wire::Frame& frame, TimePoint now, std::vector<LinkFrame>& datagrams);
+
+  // In adjacency_liveness.cc.
+  tl::expected<void, std::string> handle_lease(const wire::Lease& message, TimePoint now,
+                                               TimePoint arrival_time, std::ptrdiff_t network_link_count);
+  void check_delivery(const wire::Lease& message, TimePoint now, const Timers& timers);
+  void record_renewal(TimePoint old_expiry, TimePoint now);
+  void restart_silence_timer(const wire::Lease& message, TimePoint arrival_time);
+  void update_expiry();
+  void fill_lease(wire::Lease& message, TimePoint now);
+  // Returns whether the frame that leaves at `now` must ask the peer for a renewal.
+  bool take_poll(TimePoint now);
+  [[nodiscard]] TimePoint get_poll_time() const {
+    return connection_->has_polled ? kNever : connection_->poll_time;
+  }
+  [[nodiscard]] TimePoint get_keepalive_time() const;
+  [[nodiscard]] Timers choose_announced_timers() const;
+  [[nodiscard]] Timers get_window_timers() const;
 
   LinkId link_;
   std::optional<Connection> connection_;
@@ -145,6 +200,8 @@ class Adjacency {
   DelayMonitor delay_monitor_;
   bool is_overloaded_ = false;
   LeaseGrace grace_;
+  Duration lag_grace_{};
+  std::uint64_t earlier_signaling_count_ = 0;   // It exceeds the counts of all earlier connections.
   TimePoint probe_lost_at_ = TimePoint::min();  // When an adjacency last ended behind a probe.
   std::vector<std::uint64_t> peer_boot_ids_;    // Of the last few processes of the neighbor, oldest first.
   TimePoint next_duplicate_report_at_ = TimePoint::min();

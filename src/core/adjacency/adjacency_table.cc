@@ -31,7 +31,11 @@ void AdjacencyTable::reconfigure(const RouterSettings& settings) {
   adjacencies_ = std::move(adjacencies);
   links_.clear();
   std::ranges::transform(adjacencies_, std::back_inserter(links_), &Adjacency::get_link);
-  keepalive_interval_ = settings.timers.keepalive_interval;
+  keepalive_interval_ = get_lease_timers(settings.timers).keepalive_interval;
+  for (const LinkSettings& link : settings.links) {
+    const Timers timers = get_lease_timers(apply_link_timers(settings.timers, link.timers));
+    keepalive_interval_ = std::min(keepalive_interval_, timers.keepalive_interval);
+  }
   // A random phase keeps the routers of one machine from ticking together.
   next_tick_ = std::min(next_tick_, context_.now.monotonic + context_.draw_jitter(keepalive_interval_));
 }
@@ -95,6 +99,24 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
   return adjacency->is_up();
 }
 
+bool AdjacencyTable::handle_datagram(LinkId link, wire::Frame& frame, TimePoint arrival_time,
+                                     std::ptrdiff_t network_link_count) {
+  Adjacency* adjacency = find_adjacency(link);
+  if (adjacency == nullptr || !adjacency->is_up()) {
+    return false;
+  }
+  const Duration old_delay = adjacency->get_delay_monitor().get_measured_delay();
+  if (const auto result = adjacency->handle_datagram(frame, context_.now.monotonic, arrival_time,
+                                                     std::max(network_link_count, std::ssize(links_)));
+      !result) {
+    handle_protocol_error(link, result.error());
+    return false;
+  }
+  earliest_expiry_ = std::min(earliest_expiry_, adjacency->get_expiry());
+  report_delay_change(*adjacency, old_delay);
+  return true;
+}
+
 void AdjacencyTable::handle_adjacency_up(Adjacency& adjacency) {
   const std::optional<RetainedAdjacency> retained = adjacency.get_retained();
   adjacency.set_retained(std::nullopt);
@@ -129,7 +151,23 @@ void AdjacencyTable::report_delay_change(const Adjacency& adjacency, Duration ol
   }
 }
 
+void AdjacencyTable::measure_lag() {
+  TimePoint due_time = next_tick_;
+  for (const Adjacency& adjacency : adjacencies_) {
+    due_time = std::min(due_time, adjacency.get_heartbeat_time());
+  }
+  if (due_time > context_.now.monotonic) {
+    return;
+  }
+  lag_.record_wakeup(due_time, context_.now.monotonic);
+  for (Adjacency& adjacency : adjacencies_) {
+    adjacency.record_lag(due_time, lag_.get_grace());
+    earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
+  }
+}
+
 void AdjacencyTable::expire_leases() {
+  measure_lag();
   if (context_.now.monotonic < earliest_expiry_) {
     return;
   }
@@ -138,7 +176,7 @@ void AdjacencyTable::expire_leases() {
     // The lag may have risen since the last tick.
     adjacency.raise_max_renewal_grace(context_.overload.get_lease_grace().max_renewal_grace);
     if (adjacency.get_expiry() <= context_.now.monotonic) {
-      abort_connection(adjacency, adjacency.get_retained() ? "a restart timed out" : "the lease expired");
+      abort_connection(adjacency, adjacency.describe_expiry());
     }
     earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
   }

@@ -22,6 +22,9 @@ class AdjacencyTable {
   // Returns whether the adjacency is up after `frame`.
   bool handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time,
                     std::ptrdiff_t network_link_count);
+  // The same for a datagram, which only an adjacency that is up accepts.
+  bool handle_datagram(LinkId link, wire::Frame& frame, TimePoint arrival_time,
+                       std::ptrdiff_t network_link_count);
 
   // Starts the process with the adjacency of `link` retained.
   void import_adjacency(LinkId link, const RetainedAdjacency& retained);
@@ -45,6 +48,7 @@ class AdjacencyTable {
   [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
 
  private:
+  void measure_lag();
   void report_delay_change(const Adjacency& adjacency, Duration old_delay);
   void handle_adjacency_up(Adjacency& adjacency);
   // Keeps the adjacency if its neighbor restarts.
@@ -62,7 +66,9 @@ class AdjacencyTable {
   std::vector<AdjacencyChange> changes_;
   bool has_delay_change_ = false;
   TimePoint next_tick_ = kNever;
-  TimePoint earliest_expiry_ = kNever;  // A lower bound, since only a tick or a frame shortens leases.
+  KeepaliveLag lag_;
+  TimePoint earliest_expiry_ =
+      kNever;  // A lower bound, since only a wake-up for keepalives or a frame shortens leases.
   std::uint64_t loss_count_ = 0;
 };
 

@@ -78,7 +78,7 @@ void DelayMonitor::record_sample(const RoundTripSample& sample, TimePoint now) {
 }
 
 bool DelayMonitor::take_probe(TimePoint now) {
-  if (!is_unconfirmed_ || now < next_probe_time_ || probe_time_ != kNever) {
+  if (!is_probe_due(now)) {
     return false;
   }
   probe_time_ = now;

@@ -31,6 +31,9 @@ class DelayMonitor {
   void record_sample(const RoundTripSample& sample, TimePoint now);
   // Returns whether the frame that leaves at `now` must ask for an answer at once.
   bool take_probe(TimePoint now);
+  [[nodiscard]] bool is_probe_due(TimePoint now) const {
+    return is_unconfirmed_ && now >= next_probe_time_ && probe_time_ == kNever;
+  }
   // When a probe needs a frame of its own, or kNever.
   [[nodiscard]] TimePoint get_probe_time() const {
     return excess_ && probe_time_ == kNever ? next_probe_time_ : kNever;

@@ -31,16 +31,19 @@ std::ptrdiff_t measure_signaling_bytes(const wire::Frame& frame) {
 
 }  // namespace
 
-tl::expected<void, std::string> FramePacer::handle_frame(wire::Frame& frame, TimePoint now,
-                                                         const WindowConditions& conditions) {
-  const wire::Lease& lease = frame.lease();
-  ++received_frame_count_;
-  is_ack_due_ |= lease.requests_ack();
+void FramePacer::handle_acknowledgment(const wire::Lease& lease, TimePoint now,
+                                       const WindowConditions& conditions) {
   window_.handle_acknowledgment(
       {lease.received_frame_count(),
        Duration(std::min<std::uint64_t>(lease.echo_delay_us(), kMaxHoldTime.count())),
-       Duration(std::min<std::uint64_t>(lease.timestamp_us(), Duration::max().count() / 2))},
+       Duration(std::min<std::uint64_t>(lease.timestamp_us(), Duration::max().count() / 2)),
+       lease.received_datagram_number()},
       now, conditions);
+}
+
+tl::expected<void, std::string> FramePacer::handle_frame(wire::Frame& frame) {
+  ++received_frame_count_;
+  is_ack_due_ |= frame.lease().requests_ack();
   if (frame.has_signaling_fragment()) {
     return signaling_stream_.fragments.handle_fragment(frame.signaling_fragment(), frame);
   }
@@ -61,13 +64,8 @@ SendBudgets FramePacer::get_budgets() const {
           .share_bytes = get_share_bytes()};
 }
 
-std::ptrdiff_t FramePacer::get_free_bytes(const PayloadStream& stream) const {
-  const std::ptrdiff_t free_bytes = get_window_bytes(stream);
-  return &stream == &signaling_stream_ ? std::min(free_bytes, window_.get_signaling_allowance()) : free_bytes;
-}
-
 // Once the link has delivered a whole window of other payload, a kind gets its share even of a full window.
-std::ptrdiff_t FramePacer::get_window_bytes(const PayloadStream& stream) const {
+std::ptrdiff_t FramePacer::get_free_bytes(const PayloadStream& stream) const {
   const std::ptrdiff_t free_bytes =
       &stream == &signaling_stream_ ? window_.get_free_bytes() : window_.get_free_bulk_bytes();
   if (window_.get_acknowledged_bytes() < stream.end_offset + window_.get_size_bytes()) {
@@ -85,7 +83,7 @@ TimePoint FramePacer::get_send_time(bool may_add_payload) const {
   return may_add_payload ? window_.get_probe_time() : kNever;
 }
 
-bool FramePacer::finish_frame(wire::Frame& frame, TimePoint now, bool may_add_payload) {
+void FramePacer::finish_frame(wire::Frame& frame, TimePoint now, bool may_add_payload) {
   frame.mutable_lease()->set_received_frame_count(received_frame_count_);
   remove_oversized_signaling(frame);
   remove_ages_of_unsent_resvs(frame);
@@ -99,13 +97,10 @@ bool FramePacer::finish_frame(wire::Frame& frame, TimePoint now, bool may_add_pa
     frame.mutable_probe_padding()->resize(window_.get_probe_bytes() - byte_count);
     byte_count = window_.get_probe_bytes();
   }
-  const std::ptrdiff_t signaling_bytes =
-      measure_signaling_bytes(frame) + measure_bytes(frame.signaling_fragment());
   frame.mutable_lease()->set_requests_ack(
-      window_.record_frame(byte_count, measure_age_bytes(frame), now, is_probe, signaling_bytes));
+      window_.record_frame(byte_count, measure_age_bytes(frame), now, is_probe));
   record_payload(frame);
-  return std::exchange(is_ack_due_, false) || frame.fragment_case() != wire::Frame::FRAGMENT_NOT_SET ||
-         frame.lease().requests_ack();
+  is_ack_due_ = false;
 }
 
 void FramePacer::remove_oversized_parts(wire::Frame& frame) {

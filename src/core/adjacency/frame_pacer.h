@@ -12,14 +12,20 @@ inline std::ptrdiff_t measure_age_bytes(const wire::Frame& frame) {
   return frame.lsp_ages_size() * std::ptrdiff_t{sizeof(std::uint32_t)};
 }
 
+inline std::span<const std::uint32_t> get_ages(const wire::Frame& frame) {
+  return {frame.lsp_ages().data(), static_cast<std::size_t>(frame.lsp_ages_size())};
+}
+
 class FramePacer {
  public:
   explicit FramePacer(Duration declared_round_trip, std::uint64_t nonce = 0)
       : window_(declared_round_trip, nonce) {}
 
-  // Call it for every received frame. It adds the parts that the frame's fragments complete.
-  tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now,
-                                               const WindowConditions& conditions);
+  // Call it for every received frame and datagram.
+  void handle_acknowledgment(const wire::Lease& lease, TimePoint now, const WindowConditions& conditions);
+  // Call it for every frame of the stream. It adds the parts that the frame's fragments complete.
+  tl::expected<void, std::string> handle_frame(wire::Frame& frame);
+  [[nodiscard]] std::uint64_t get_received_frame_count() const { return received_frame_count_; }
 
   [[nodiscard]] SendBudgets get_budgets() const;
   [[nodiscard]] SendWindow& get_window() { return window_; }
@@ -28,8 +34,10 @@ class FramePacer {
   // When an acknowledgment, a fragment or a probe needs a frame, or kNever.
   [[nodiscard]] TimePoint get_send_time(bool may_add_payload) const;
   // Call it for every frame, once that has its payload. Without `may_add_payload` it only counts the frame
-  // and acknowledges. Returns whether the peer must read the frame at once for what this added.
-  bool finish_frame(wire::Frame& frame, TimePoint now, bool may_add_payload);
+  // and acknowledges.
+  void finish_frame(wire::Frame& frame, TimePoint now, bool may_add_payload);
+  // Evidence for a new route must not overtake the message that reports the route.
+  void remove_ages_of_unsent_resvs(wire::Frame& frame) const;
 
  private:
   // One kind of payload.
@@ -42,7 +50,6 @@ class FramePacer {
   [[nodiscard]] std::ptrdiff_t get_share_bytes() const { return window_.get_size_bytes() / 4; }
   // What `stream` may send now, whole or in fragments.
   [[nodiscard]] std::ptrdiff_t get_free_bytes(const PayloadStream& stream) const;
-  [[nodiscard]] std::ptrdiff_t get_window_bytes(const PayloadStream& stream) const;
   [[nodiscard]] std::ptrdiff_t get_budget(const PayloadStream& stream) const {
     return stream.fragments.has_unsent_bytes() ? 0 : get_free_bytes(stream);
   }
@@ -51,8 +58,6 @@ class FramePacer {
   }
   void remove_oversized_parts(wire::Frame& frame);
   void remove_oversized_signaling(wire::Frame& frame);
-  // Evidence for a new route must not overtake the message that reports the route.
-  void remove_ages_of_unsent_resvs(wire::Frame& frame) const;
   void add_fragment(wire::Frame& frame);
   void record_payload(const wire::Frame& frame);
 

@@ -21,11 +21,16 @@ tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message
     return tl::unexpected(fmt::format("echo_timestamp_us is {}; the latest timestamp sent is {}",
                                       message.echo_timestamp_us(), get_timestamp(last_sent_at_)));
   }
+  if (message.datagram_number() == 0) {
+    timing_.echoed_at = get_echoed_time(message);
+  }
+  if (!is_newest(message)) {
+    return {};
+  }
   peer_timestamp_us_ = message.timestamp_us();
   timing_.received_at = received_at;
-  timing_.echoed_at = epoch_ + Duration(message.echo_timestamp_us());
   if (message.echo_timestamp_us() != 0) {
-    const Duration elapsed = std::max(received_at - timing_.echoed_at, Duration{});
+    const Duration elapsed = std::max(received_at - get_echoed_time(message), Duration{});
     const Duration round_trip =
         elapsed - Duration(std::min<std::uint64_t>(message.echo_delay_us(), elapsed.count()));
     // One late frame does not count.

@@ -23,13 +23,21 @@ class Lease {
   void extend_term(const wire::Lease& message, TimePoint now, const Timers& timers);
   void fill_message(wire::Lease& message, TimePoint now);
 
+  // False if a later message has overtaken `message`.
+  [[nodiscard]] bool is_newest(const wire::Lease& message) const {
+    return message.timestamp_us() >= peer_timestamp_us_;
+  }
+  // When this end sent what the valid `message` echoes.
+  [[nodiscard]] TimePoint get_echoed_time(const wire::Lease& message) const {
+    return epoch_ + Duration(message.echo_timestamp_us());
+  }
   // Whether the peer's lease rests on so old an echo that it should not wait for the next tick.
   [[nodiscard]] bool is_echo_urgent(const Timers& timers) const;
   [[nodiscard]] TimePoint get_expiry() const { return expires_at_; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_sent_at_; }
   // `round_trip` is the measured one.
   [[nodiscard]] const LinkTiming& get_timing() const { return timing_; }
-  // Of the last message alone, which had an echo.
+  // Of the newest message alone, which had an echo.
   [[nodiscard]] Duration get_last_round_trip() const { return last_round_trip_; }
 
  private:

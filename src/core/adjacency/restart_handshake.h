@@ -44,17 +44,16 @@ class RestartHandshake {
   [[nodiscard]] bool has_notice() const { return marker_ != sent_marker_ || peer_marker_ != echoed_marker_; }
 
   // Call it for every frame, once that has its payload. A notice must not overtake a fragment of signaling,
-  // so it waits until `is_signaling_sent`. Returns whether it has added a notice.
-  bool finish_frame(wire::Frame& frame, bool is_signaling_sent) {
+  // so it waits until `is_signaling_sent`.
+  void finish_frame(wire::Frame& frame, bool is_signaling_sent) {
     if (marker_ != 0 && (frame.has_signaling() || frame.has_signaling_fragment())) {
       marker_ = ++last_marker_;
     }
     if (!has_notice() || !is_signaling_sent) {
-      return false;
+      return;
     }
     frame.set_restart_marker(sent_marker_ = marker_);
     frame.set_echoed_restart_marker(echoed_marker_ = peer_marker_);
-    return true;
   }
 
  private:

@@ -5,9 +5,10 @@
 namespace pomona {
 namespace {
 
-constexpr std::ptrdiff_t kFrameOverheadBytes = 80;  // The headers of framing, TLS, TCP and IP.
+constexpr std::ptrdiff_t kFrameOverheadBytes = 80;     // The headers of framing, TLS, TCP and IP.
+constexpr std::ptrdiff_t kDatagramOverheadBytes = 68;  // Those of the transport, UDP and IP.
 constexpr std::ptrdiff_t kMinFreeBytes = 1024;
-constexpr std::ptrdiff_t kMaxKeepaliveBytes = kFrameOverheadBytes + 56;  // Without ages.
+constexpr std::ptrdiff_t kMaxKeepaliveBytes = kFrameOverheadBytes + 64;  // Without ages.
 constexpr std::ptrdiff_t kUnqueuedInitialBytes = 1280;
 // A shaper lets a short burst pass at any speed, so a measurement vouches for only this multiple of its size.
 constexpr std::ptrdiff_t kMaxGrowthFactor = 4;
@@ -23,15 +24,6 @@ constexpr Duration kUsageHalfLife = std::chrono::seconds(1);
 constexpr std::ptrdiff_t kSharedWindowCount = 2;
 // A queue is assumed to drain at this fraction of the measured rate, which may have fallen since.
 constexpr int kDrainRateDivisor = 4;
-constexpr Duration kSignalingByteTime{1};  // Four times what a peer needs to handle a byte of signaling.
-
-// The second term is what the peer handles while its acknowledgment is in flight.
-std::ptrdiff_t compute_max_signaling_bytes(const Timers& timers, Duration round_trip) {
-  if (timers.hold_time >= Timers{}.hold_time) {
-    return PTRDIFF_MAX;
-  }
-  return SendWindow::kMaxBytes * timers.hold_time / Timers{}.hold_time + round_trip / kSignalingByteTime;
-}
 
 // A long link leaves its lease less slack. The idle windows of up to 200 links may take two thirds of it.
 Duration compute_idle_delivery_time(Duration target_delay, std::ptrdiff_t network_link_count) {
@@ -42,9 +34,20 @@ Duration compute_idle_delivery_time(Duration target_delay, std::ptrdiff_t networ
 
 }  // namespace
 
-std::ptrdiff_t SendWindow::get_signaling_allowance() const {
-  const std::ptrdiff_t free_bytes = max_signaling_bytes_ - signaling_flight_bytes_;
-  return free_bytes < kMinFreeBytes ? 0 : free_bytes;
+Duration SendWindow::get_drain_time() const {
+  return kIdleDeliveryTime * size_bytes_ / idle_size_bytes_;
+}
+
+TimePoint SendWindow::get_next_departure_time(TimePoint time) const {
+  const auto frame = std::ranges::upper_bound(frames_, time, {}, &SentFrame::time);
+  const auto next =
+      frame == frames_.end() ? frame : std::ranges::upper_bound(frames_, frame->time, {}, &SentFrame::time);
+  return next == frames_.end() ? kNever : next->time;
+}
+
+TimePoint SendWindow::get_stream_departure_time() const {
+  const auto frame = std::ranges::find(frames_, false, &SentFrame::is_datagram);
+  return frame == frames_.end() ? kNever : get_next_departure_time(frame->time - Duration(1));
 }
 
 bool SendWindow::is_busy() const {
@@ -64,41 +67,72 @@ bool SendWindow::has_overdue_probe(TimePoint now, const Timers& timers) const {
   return probe != frames_.end() && now - probe->time > timers.hold_time / 2;
 }
 
+// Acknowledgments of keepalives would double what idle links take of a bottleneck.
+bool SendWindow::needs_ack(std::ptrdiff_t byte_count) const {
+  return acknowledged_frame_count_ > 0 && byte_count > kMaxKeepaliveBytes &&
+         2 * (unrequested_bytes_ + byte_count) > std::clamp(size_bytes_, kInitialBytes, kMaxBulkBytes);
+}
+
 bool SendWindow::record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now,
-                              bool is_probe, std::ptrdiff_t signaling_bytes) {
+                              bool is_probe) {
   byte_count += kFrameOverheadBytes;
-  flight_bytes_ += byte_count;
-  queued_bytes_ += byte_count;
-  age_flight_bytes_ += age_bytes;
-  signaling_flight_bytes_ += signaling_bytes;
-  unrequested_bytes_ += byte_count;
-  if (is_probe) {
+  const bool requests_ack = is_probe || needs_ack(byte_count);
+  add_frame({.time = now,
+             .byte_count = byte_count,
+             .age_bytes = age_bytes,
+             .requests_ack = requests_ack,
+             .is_probe = is_probe,
+             .number = ++stream_frame_count_});
+  return requests_ack;
+}
+
+bool SendWindow::admits_datagrams(std::ptrdiff_t age_bytes) const {
+  return !needs_ack(kMaxKeepaliveBytes + age_bytes);
+}
+
+void SendWindow::record_datagram(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now,
+                                 std::uint64_t number) {
+  add_frame({.time = now,
+             .byte_count = byte_count + kDatagramOverheadBytes,
+             .age_bytes = age_bytes,
+             .is_datagram = true,
+             .number = number});
+}
+
+void SendWindow::add_frame(SentFrame frame) {
+  frame.flight_bytes = flight_bytes_ += frame.byte_count;
+  frame.queued_bytes = queued_bytes_ += frame.byte_count;
+  age_flight_bytes_ += frame.age_bytes;
+  unrequested_bytes_ = frame.requests_ack ? 0 : unrequested_bytes_ + frame.byte_count;
+  open_request_count_ += frame.requests_ack ? 1 : 0;
+  if (frame.is_probe) {
     probes_.record_probe();
   } else if (!probes_.is_probing()) {
-    record_usage(now);
+    record_usage(frame.time);
   }
-  // Acknowledgments of keepalives would double what idle links take of a bottleneck.
-  const bool may_request = acknowledged_frame_count_ > 0 && byte_count > kMaxKeepaliveBytes;
-  const bool requests_ack =
-      is_probe || (signaling_bytes > 0 && signaling_flight_bytes_ > max_signaling_bytes_ / 2) ||
-      (may_request && 2 * unrequested_bytes_ > std::clamp(size_bytes_, kInitialBytes, kMaxBulkBytes));
-  if (requests_ack) {
-    unrequested_bytes_ = 0;
-    ++open_request_count_;
+  frames_.push_back(frame);
+}
+
+std::size_t SendWindow::count_acknowledged_frames(const Acknowledgment& acknowledgment) const {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < frames_.size(); ++index) {
+    const SentFrame& frame = frames_[index];
+    if (frame.number <= (frame.is_datagram ? acknowledgment.datagram_number : acknowledgment.frame_count)) {
+      count = index + 1;
+    } else if (!frame.is_datagram) {
+      break;
+    }
   }
-  frames_.push_back(
-      {now, byte_count, age_bytes, queued_bytes_, flight_bytes_, requests_ack, is_probe, signaling_bytes});
-  return requests_ack;
+  return count;
 }
 
 void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, TimePoint now,
                                        const WindowConditions& conditions) {
-  if (acknowledgment.frame_count <= acknowledged_frame_count_ ||
-      acknowledgment.frame_count - acknowledged_frame_count_ > frames_.size()) {
+  const std::size_t frame_count = count_acknowledged_frames(acknowledgment);
+  if (frame_count == 0 || acknowledgment.frame_count > stream_frame_count_) {
     return;
   }
-  const Delivery delivery = measure_delivery(acknowledgment, now, conditions.timers);
-  max_signaling_bytes_ = compute_max_signaling_bytes(conditions.timers, round_trips_.get_base_round_trip());
+  const Delivery delivery = measure_delivery(acknowledgment, frame_count, now, conditions.timers);
   grow_window(delivery);
   if (acknowledged_frame_count_ == 0) {
     choose_first_window(delivery, now, conditions.timers);
@@ -114,11 +148,10 @@ void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, Tim
   release_frames(delivery, now);
 }
 
-SendWindow::Delivery SendWindow::measure_delivery(const Acknowledgment& acknowledgment, TimePoint now,
+SendWindow::Delivery SendWindow::measure_delivery(const Acknowledgment& acknowledgment,
+                                                  std::size_t frame_count, TimePoint now,
                                                   const Timers& timers) {
-  Delivery delivery{
-      .frames = std::span(frames_).first(acknowledgment.frame_count - acknowledged_frame_count_),
-      .old_size_bytes = size_bytes_};
+  Delivery delivery{.frames = std::span(frames_).first(frame_count), .old_size_bytes = size_bytes_};
   for (const SentFrame& frame : delivery.frames) {
     delivery.byte_count += frame.byte_count;
     delivery.is_exact |= frame.requests_ack;
@@ -224,7 +257,6 @@ void SendWindow::limit_shared_window(const Delivery& delivery, std::ptrdiff_t ne
 void SendWindow::release_frames(const Delivery& delivery, TimePoint now) {
   for (const SentFrame& frame : delivery.frames) {
     age_flight_bytes_ -= frame.age_bytes;
-    signaling_flight_bytes_ -= frame.signaling_bytes;
     open_request_count_ -= frame.requests_ack ? 1 : 0;
   }
   flight_bytes_ -= delivery.byte_count;

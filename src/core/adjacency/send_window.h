@@ -1,6 +1,6 @@
 // Bounds the bytes queued on one connection, so that a router's own data never ends its lease.
 //
-// Leases travel in the same stream as all payload, so they wait for whatever was sent before them. The window
+// Leases share the link with all payload, so they wait for whatever was sent before them. The window
 // is what the link has been measured to deliver within a fifth of the lease's slack. It starts small, and
 // padded frames measure a link that has no payload, so a burst finds the window of a fast link open and that
 // of a slow link narrow. Slow links may share their bottleneck, and each would measure all of it. So their
@@ -26,9 +26,10 @@ struct WindowConditions {
 };
 
 struct Acknowledgment {
-  std::uint64_t frame_count = 0;  // Received by the peer so far.
-  Duration delay{};               // From the arrival of the last of them until `timestamp`.
-  Duration timestamp{};           // When the acknowledgment left, on the peer's clock.
+  std::uint64_t frame_count = 0;      // Received by the peer so far.
+  Duration delay{};                   // From the arrival of the newest frame or datagram until `timestamp`.
+  Duration timestamp{};               // When the acknowledgment left, on the peer's clock.
+  std::uint64_t datagram_number = 0;  // The highest that the peer has received.
 };
 
 class SendWindow {
@@ -49,9 +50,6 @@ class SendWindow {
   [[nodiscard]] std::ptrdiff_t get_free_bulk_bytes() const {
     return get_free_bytes(std::min(size_bytes_, kMaxBulkBytes + age_flight_bytes_));
   }
-  // The peer handles signaling before the leases behind it, at about 4 MB/s. So a hold_time below the
-  // default admits only its fraction of kMaxBytes in flight, whatever the link delivers.
-  [[nodiscard]] std::ptrdiff_t get_signaling_allowance() const;
   // The ages of a keepalive go before all other payload, since an LSP without them is signaled again.
   [[nodiscard]] std::ptrdiff_t get_free_age_bytes() const {
     return std::clamp<std::ptrdiff_t>(size_bytes_ + size_bytes_ / 2 - queued_bytes_, 0, size_bytes_);
@@ -65,11 +63,18 @@ class SendWindow {
   [[nodiscard]] std::ptrdiff_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] std::int64_t get_sent_bytes() const { return acknowledged_bytes_ + flight_bytes_; }
   [[nodiscard]] std::int64_t get_acknowledged_bytes() const { return acknowledged_bytes_; }
-  // A time by which the oldest unacknowledged frame had surely left, or kNever. Its own slice may have
-  // stalled.
-  [[nodiscard]] TimePoint get_oldest_departure_time() const {
-    return frames_.size() > 1 ? frames_[1].time : kNever;
-  }
+  [[nodiscard]] std::ptrdiff_t get_payload_flight_bytes() const { return flight_bytes_ - age_flight_bytes_; }
+  // Whether the link has been measured at 32 Mbit/s or more.
+  [[nodiscard]] bool is_fast() const;
+  // How long a full window takes at the highest measured rate.
+  [[nodiscard]] Duration get_drain_time() const;
+  // Duration::max() until the first acknowledgment.
+  [[nodiscard]] Duration get_base_round_trip() const { return round_trips_.get_base_round_trip(); }
+  // A time by which the first frame or datagram after `time` had surely left, or kNever. Its own slice may
+  // have stalled.
+  [[nodiscard]] TimePoint get_next_departure_time(TimePoint time) const;
+  // The same for the oldest frame of the stream that is not acknowledged.
+  [[nodiscard]] TimePoint get_stream_departure_time() const;
 
   // When a frame should be padded to get_probe_bytes, or kNever.
   [[nodiscard]] TimePoint get_probe_time() const;
@@ -79,8 +84,12 @@ class SendWindow {
   void disable_probes() { probes_.disable_probes(); }
 
   // Call it for every frame. Returns whether the peer must acknowledge the frame at once.
-  bool record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now, bool is_probe,
-                    std::ptrdiff_t signaling_bytes = 0);
+  bool record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now, bool is_probe);
+  // Whether a keepalive with `age_bytes` needs no acknowledgment at once.
+  [[nodiscard]] bool admits_datagrams(std::ptrdiff_t age_bytes) const;
+  // A datagram leaves the window, delivered or lost, once anything that followed it is acknowledged.
+  void record_datagram(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now,
+                       std::uint64_t number);
   void handle_acknowledgment(const Acknowledgment& acknowledgment, TimePoint now,
                              const WindowConditions& conditions);
 
@@ -93,7 +102,8 @@ class SendWindow {
     std::ptrdiff_t flight_bytes = 0;  // The same for `flight_bytes_`.
     bool requests_ack = false;
     bool is_probe = false;
-    std::ptrdiff_t signaling_bytes = 0;  // The part of `byte_count` that is signaling.
+    bool is_datagram = false;
+    std::uint64_t number = 0;  // Among the datagrams, or among the frames of the stream.
   };
 
   // What one acknowledgment has shown.
@@ -109,7 +119,11 @@ class SendWindow {
   };
 
   [[nodiscard]] std::ptrdiff_t get_free_bytes(std::ptrdiff_t limit_bytes) const;
-  Delivery measure_delivery(const Acknowledgment& acknowledgment, TimePoint now, const Timers& timers);
+  void add_frame(SentFrame frame);
+  [[nodiscard]] bool needs_ack(std::ptrdiff_t byte_count) const;
+  [[nodiscard]] std::size_t count_acknowledged_frames(const Acknowledgment& acknowledgment) const;
+  Delivery measure_delivery(const Acknowledgment& acknowledgment, std::size_t frame_count, TimePoint now,
+                            const Timers& timers);
   void grow_window(const Delivery& delivery);
   void choose_first_window(const Delivery& delivery, TimePoint now, const Timers& timers);
   void handle_exact_delivery(const Delivery& delivery, TimePoint now, const WindowConditions& conditions);
@@ -118,10 +132,10 @@ class SendWindow {
   void release_frames(const Delivery& delivery, TimePoint now);
   void update_queued_bytes(TimePoint now, Duration target_delay, std::ptrdiff_t max_drained_bytes);
   void record_usage(TimePoint now);
-  [[nodiscard]] bool is_fast() const;
 
-  std::vector<SentFrame> frames_;  // Not acknowledged yet, oldest first.
-  std::uint64_t acknowledged_frame_count_ = 0;
+  std::vector<SentFrame> frames_;               // Not acknowledged yet, oldest first.
+  std::uint64_t acknowledged_frame_count_ = 0;  // With the datagrams.
+  std::uint64_t stream_frame_count_ = 0;
   std::int64_t acknowledged_bytes_ = 0;
   std::ptrdiff_t size_bytes_ = kInitialBytes;
   std::ptrdiff_t flight_bytes_ = 0;
@@ -129,8 +143,6 @@ class SendWindow {
   std::ptrdiff_t measured_size_bytes_ = 0;  // The largest `size_bytes_` since shrink_window.
   std::ptrdiff_t peak_size_bytes_ = 0;      // The largest `size_bytes_`. See measure_delivery.
   std::ptrdiff_t age_flight_bytes_ = 0;
-  std::ptrdiff_t signaling_flight_bytes_ = 0;
-  std::ptrdiff_t max_signaling_bytes_ = PTRDIFF_MAX;
   std::ptrdiff_t unrequested_bytes_ = 0;  // In flight, and sent after the last request for an acknowledgment.
   std::size_t open_request_count_ = 0;
   std::ptrdiff_t idle_size_bytes_ = kInitialBytes;  // What an unused window of a slow link closes to.

@@ -41,8 +41,7 @@ void Flooder::reconfigure(const RouterSettings& settings) {
 tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire::FloodingBatch& message) {
   FloodingNeighbor& neighbor = *synchronizer_.find_neighbor(link);
   if (message.has_digests()) {
-    neighbor.digest_monitors.topology.record_peer_digest(message.digests().topology());
-    neighbor.digest_monitors.bandwidth.record_peer_digest(message.digests().bandwidth());
+    handle_digests(link, message.digests());
   }
   tl::expected<void, std::string> result;
   if (message.has_topology()) {
@@ -55,6 +54,12 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
     }
   }
   return result;
+}
+
+void Flooder::handle_digests(LinkId link, const wire::Digests& digests) {
+  FloodingNeighbor& neighbor = *synchronizer_.find_neighbor(link);
+  neighbor.digest_monitors.topology.record_peer_digest(digests.topology());
+  neighbor.digest_monitors.bandwidth.record_peer_digest(digests.bandwidth());
 }
 
 void Flooder::handle_keepalive_tick() {

@@ -28,6 +28,7 @@ class Flooder {
 
   // The adjacency of `link` is up. After an error the caller ends it.
   tl::expected<void, std::string> handle_message(LinkId link, const wire::FloodingBatch& message);
+  void handle_digests(LinkId link, const wire::Digests& digests);
   // Compares the neighbors' digests with the own ones, which each link's next frame then carries.
   void handle_keepalive_tick();
   void set_writable(LinkId link, bool is_writable);

@@ -193,6 +193,28 @@ bool LinkState::handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_
   return result.has_value();
 }
 
+bool LinkState::handle_datagram(LinkId link, wire::Frame& frame, TimePoint arrival_time) {
+  const std::ptrdiff_t network_link_count = std::ssize(modules_->database.get_graph().get_edges()) / 2;
+  if (!modules_->adjacencies.handle_datagram(link, frame, arrival_time, network_link_count)) {
+    modules_->apply_adjacency_changes();
+    return false;
+  }
+  modules_->update_flooder(link);
+  if (frame.flooding().has_digests()) {
+    modules_->flooder.handle_digests(link, frame.flooding().digests());
+  }
+  return true;
+}
+
+AgeOrigin LinkState::get_age_origin(LinkId link, const wire::Frame& frame) const {
+  return modules_->adjacencies.find_adjacency(link)->get_age_origin(frame.lease());
+}
+
+std::vector<EarlyAges> LinkState::take_early_ages(LinkId link) {
+  Adjacency& adjacency = *modules_->adjacencies.find_adjacency(link);
+  return adjacency.is_connected() ? adjacency.take_early_ages() : std::vector<EarlyAges>();
+}
+
 std::vector<AdjacencyChange> LinkState::take_adjacency_changes() {
   return std::exchange(modules_->adjacency_changes, {});
 }
@@ -295,11 +317,21 @@ bool LinkState::fill_frame(LinkId link, wire::Frame& frame, bool is_shared) {
   return is_keepalive;
 }
 
-bool LinkState::finish_frame(LinkId link, wire::Frame& frame) {
-  const bool is_urgent =
-      modules_->adjacencies.find_adjacency(link)->finish_frame(frame, modules_->context.now.monotonic);
+void LinkState::finish_frame(LinkId link, wire::Frame& frame) {
+  Context& context = modules_->context;
+  Adjacency& adjacency = *modules_->adjacencies.find_adjacency(link);
+  adjacency.finish_frame(frame, context.now.monotonic);
+  adjacency.add_due_datagram(context.now.monotonic, context.output.link_datagrams);
   modules_->update_flooder(link);
-  return is_urgent;
+}
+
+bool LinkState::send_as_datagrams(LinkId link, wire::Frame& frame) {
+  Context& context = modules_->context;
+  Adjacency& adjacency = *modules_->adjacencies.find_adjacency(link);
+  const bool is_sent =
+      adjacency.send_as_datagrams(frame, context.now.monotonic, context.output.link_datagrams);
+  modules_->update_flooder(link);
+  return is_sent;
 }
 
 TimePoint LinkState::get_flooding_deadline() const {

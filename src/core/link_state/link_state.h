@@ -9,6 +9,7 @@
 #include <set>
 
 #include "core/adjacency/adjacency_change.h"
+#include "core/adjacency/datagram_path.h"
 #include "core/adjacency/send_budgets.h"
 #include "core/database/graph.h"
 #include "core/link_state/local_link_source.h"
@@ -60,6 +61,10 @@ class LinkState {
   // Returns whether the adjacency is up, so that the rest of `frame` belongs to it. It adds the parts that
   // the frame's fragments complete.
   bool handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time = kNever);
+  // The same for a datagram, of which only the ages remain to be applied. See Adjacency for the next two.
+  bool handle_datagram(LinkId link, wire::Frame& frame, TimePoint arrival_time = kNever);
+  [[nodiscard]] AgeOrigin get_age_origin(LinkId link, const wire::Frame& frame) const;
+  std::vector<EarlyAges> take_early_ages(LinkId link);
   // Requires a connection on `link`.
   [[nodiscard]] LinkTiming get_timing(LinkId link) const;
 
@@ -99,9 +104,10 @@ class LinkState {
   // Returns whether the added part is only a keepalive. If `is_shared`, records leave half of their budget to
   // other payload.
   bool fill_frame(LinkId link, wire::Frame& frame, bool is_shared = false);
-  // Follows fill_frame and all other payload, and charges `frame` to the send window. Returns whether the
-  // peer must read the frame at once for what this added.
-  bool finish_frame(LinkId link, wire::Frame& frame);
+  // Follows fill_frame and all other payload, and charges `frame` to the send window.
+  void finish_frame(LinkId link, wire::Frame& frame);
+  // Replaces finish_frame and the sending of a frame that is only a keepalive, unless it returns false.
+  bool send_as_datagrams(LinkId link, wire::Frame& frame);
   // Valid after the frames of the slice are filled.
   [[nodiscard]] TimePoint get_flooding_deadline() const;
 

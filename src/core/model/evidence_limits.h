@@ -32,11 +32,18 @@ constexpr Duration get_max_path_delay(std::size_t hop_count) {
   return (kPathAgeBudget - kMinHopAllowance * static_cast<Duration::rep>(hop_count)) / 2;
 }
 
-// What the latest frame of a neighbor has shown about its link, on this router's clock.
+// What a neighbor's frames have shown about its link, on this router's clock.
 struct LinkTiming {
-  TimePoint received_at;  // When that frame arrived.
-  TimePoint echoed_at;    // When this router sent the frame that it echoes.
-  Duration round_trip{};  // The measured one, or twice the declared delay if that is more.
+  TimePoint received_at;              // When the newest frame or datagram arrived.
+  TimePoint echoed_at;                // When this router sent what the latest frame of the stream echoes.
+  Duration round_trip{};              // The measured one, or twice the declared delay if that is more.
+  std::uint64_t signaling_count = 0;  // It rises with each frame that has signaling.
+};
+
+// What the ages of a datagram refer to.
+struct AgeOrigin {
+  TimePoint echoed_at;
+  std::uint64_t signaling_count = 0;  // That of LinkTiming after the frames that were sent before it.
 };
 
 // The age at which a router sends its evidence for an LSP upstream, without waiting for its next keepalive.

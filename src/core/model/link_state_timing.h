@@ -12,7 +12,7 @@ namespace pomona {
 // Fast timers are for detecting a failure. A handshake costs far more CPU time than a keepalive, and the
 // peer's timers are not known yet.
 constexpr Duration get_handshake_timeout(const Timers& timers) {
-  return std::max(timers.hold_time, Timers{}.hold_time);
+  return get_lease_timers(timers).hold_time;
 }
 
 // How long one direction's payload may delay a lease. A lease survives five times as much, which covers both

@@ -9,15 +9,9 @@
 
 namespace pomona {
 
-enum class FramePriority : std::uint8_t {
-  kKeepalive,  // Only renews the lease and the evidence, so it need not wake the peer.
-  kNormal,
-};
-
 struct LinkFrame {
   LinkId link{};
   std::string bytes;
-  FramePriority priority = FramePriority::kNormal;
 };
 
 // A replica session joins the owner of a request log with one of its replicas. The owner connects.
@@ -37,6 +31,7 @@ struct SessionFrame {
 // the connection that exists when the batch is taken, and the host does not report it back.
 struct Output {
   std::vector<LinkFrame> link_frames;
+  std::vector<LinkFrame> link_datagrams;  // Keepalives, which need not wake the peer. Any may be lost.
   std::vector<LinkId> link_closes;
   std::vector<SessionFrame> session_frames;
   std::vector<SessionId> session_closes;

@@ -13,6 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kMinKeepaliveInterval = 5ms;
+constexpr Duration kMaxKeepaliveInterval = 400ms;
 constexpr std::size_t kMaxReplicaCount = 15;
 constexpr std::int64_t kMaxTunnelCount = 10'000'000;
 
@@ -30,8 +32,9 @@ ErrorMessage find_timer_error(std::string_view field, Duration value, Duration m
 
 ErrorMessage find_timers_error(const Timers& timers) {
   if (ErrorMessage error = find_first_error({
-          find_timer_error("keepalive_interval", timers.keepalive_interval, 5ms, 400ms),
-          find_timer_error("hold_time", timers.hold_time, 10ms, kMaxHoldTime),
+          find_timer_error("keepalive_interval", timers.keepalive_interval, kMinKeepaliveInterval,
+                           kMaxKeepaliveInterval),
+          find_timer_error("hold_time", timers.hold_time, 2 * kMinKeepaliveInterval, kMaxHoldTime),
           find_timer_error("bandwidth_pacing_interval", timers.bandwidth_pacing_interval, 5ms, 2s),
           find_timer_error("record_max_age", timers.record_max_age, kMinRecordMaxAge, 24h * 7),
           find_timer_error("request_timeout", timers.request_timeout, 100ms, 10min),
@@ -74,9 +77,13 @@ ErrorMessage find_links_error(const RouterSettings& settings) {
     if (!names.insert(link.name).second) {
       return fmt::format("link \"{}\" is listed twice", link.name);
     }
-    if (link.delay > compute_max_delay(settings.timers)) {
+    const Timers timers = apply_link_timers(settings.timers, link.timers);
+    if (ErrorMessage error = find_timers_error(timers)) {
+      return fmt::format("link \"{}\": {}", link.name, *error);
+    }
+    if (link.delay > compute_max_delay(timers)) {
       return fmt::format("link \"{}\": delay_us is {}; keepalive_interval and hold_time allow at most {}",
-                         link.name, link.delay.count(), compute_max_delay(settings.timers).count());
+                         link.name, link.delay.count(), compute_max_delay(timers).count());
     }
     record_bytes += estimate_record_bytes(link);
   }
@@ -99,6 +106,13 @@ ErrorMessage find_replicas_error(const RouterSettings& settings) {
 
 }  // namespace
 
+Timers apply_link_timers(Timers timers, const LinkTimers& link) {
+  timers.keepalive_interval =
+      link.keepalive_interval_ms ? *link.keepalive_interval_ms * 1ms : timers.keepalive_interval;
+  timers.hold_time = link.hold_time_ms ? *link.hold_time_ms * 1ms : timers.hold_time;
+  return timers;
+}
+
 std::optional<std::string> find_link_error(std::string_view router, const LinkSettings& link) {
   if (link.neighbor == router) {
     return fmt::format("link \"{:.80}\": neighbor \"{:.80}\" is the router itself", link.name, router);
@@ -110,6 +124,11 @@ std::optional<std::string> find_link_error(std::string_view router, const LinkSe
       find_range_error("reservable_mbps", link.reservable_mbps, 0, kMaxMbps),
       find_range_error("metric", link.metric, 1, kMaxMetric),
       find_range_error("delay_us", link.delay.count(), 0, kFailureReportDeadline.count()),
+      find_range_error("keepalive_interval_ms",
+                       link.timers.keepalive_interval_ms.value_or(kMinKeepaliveInterval / 1ms),
+                       kMinKeepaliveInterval / 1ms, kMaxKeepaliveInterval / 1ms),
+      find_range_error("hold_time_ms", link.timers.hold_time_ms.value_or(kMaxHoldTime / 1ms),
+                       2 * kMinKeepaliveInterval / 1ms, kMaxHoldTime / 1ms),
       find_list_error("srlgs", link.srlgs, kMaxLinkGroupCount),
       find_list_error("admin_groups", link.admin_groups, kMaxLinkGroupCount),
   });

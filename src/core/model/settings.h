@@ -1,6 +1,7 @@
 // The protocol's part of a router's configuration. Addresses, secrets and emulation belong to the host.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -11,6 +12,14 @@
 
 namespace pomona {
 
+// The timers that detect the silence of one link. A missing one takes its value from the router's Timers.
+struct LinkTimers {
+  std::optional<std::uint32_t> keepalive_interval_ms;
+  std::optional<std::uint32_t> hold_time_ms;
+
+  bool operator==(const LinkTimers&) const = default;
+};
+
 struct LinkSettings {
   std::string name;
   std::string neighbor;
@@ -20,6 +29,7 @@ struct LinkSettings {
   Duration delay{};  // The declared one-way delay. Routers advertise a far longer measured one instead.
   std::vector<std::string> srlgs;
   std::vector<std::string> admin_groups;
+  LinkTimers timers;
 
   bool operator==(const LinkSettings&) const = default;
 };
@@ -33,6 +43,17 @@ struct Timers {
 
   bool operator==(const Timers&) const = default;
 };
+
+// Timers below the defaults only detect a silent link sooner. Everything else uses these: leases, handshakes,
+// ticks, catch-up and the replacement of LSPs.
+constexpr Timers get_lease_timers(Timers timers) {
+  timers.keepalive_interval = std::max(timers.keepalive_interval, Timers{}.keepalive_interval);
+  timers.hold_time = std::max(timers.hold_time, Timers{}.hold_time);
+  return timers;
+}
+
+// Returns `timers` with the values that `link` overrides.
+Timers apply_link_timers(Timers timers, const LinkTimers& link);
 
 // The links that carry bandwidth records. kBiconnected and kAllLinks keep records moving while the tree is
 // recomputed after a failure. They are not the default because they cost two and five times the copies; use
@@ -77,6 +98,7 @@ inline constexpr std::string_view kMissingReplicaListError =
 
 // The largest frame that a router sends or accepts, on a link or on a replica session.
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{1} << 20U;
+inline constexpr std::size_t kMaxLinkDatagramBytes = 1160;
 
 inline constexpr Duration kMinRecordMaxAge = std::chrono::seconds(10);
 inline constexpr Duration kMaxHoldTime = std::chrono::seconds(1);

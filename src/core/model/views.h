@@ -10,6 +10,7 @@
 #include "core/model/identifiers.h"
 #include "core/model/reason.h"
 #include "core/model/requests.h"
+#include "core/model/settings.h"
 
 namespace pomona {
 
@@ -83,6 +84,7 @@ struct LinkView {
   std::optional<Duration> load_age;                    // Since the feed's last sample.
   std::optional<std::vector<ReservationView>> claims;  // The setups that wait for victims, if there are any.
   std::optional<Duration> measured_delay;              // Set while it is advertised in place of `delay`.
+  LinkTimers timers;
 };
 
 enum class RecordKind : std::uint8_t { kTopology, kBandwidth };

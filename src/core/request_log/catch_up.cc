@@ -17,7 +17,7 @@ CatchUp::CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_
       fetcher_(context, own_copy),
       network_id_(settings.network_id),
       generation_(settings.generation),
-      connect_timeout_(std::chrono::seconds(1) + 3 * settings.timers.hold_time),
+      connect_timeout_(std::chrono::seconds(1) + 3 * get_lease_timers(settings.timers).hold_time),
       is_topology_loaded_(settings.links.empty() || settings.replicas.empty()) {
   restart_connect_timeout();
 }

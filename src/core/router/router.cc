@@ -52,6 +52,10 @@ void Router::handle_link_frame(LinkId link, std::string_view bytes, TimePoint ar
   modules_->receive_frame(link, bytes, arrival_time);
 }
 
+void Router::handle_link_datagram(LinkId link, std::string_view bytes, TimePoint arrival_time) {
+  modules_->receive_datagram(link, bytes, arrival_time);
+}
+
 void Router::set_link_writable(LinkId link, bool is_writable) {
   modules_->begin_input().link_state.set_writable(link, is_writable);
 }
@@ -142,6 +146,7 @@ std::vector<LinkSummary> Router::get_link_summaries() const {
     view.admin_groups = link.admin_groups;
     view.metric = link.metric;
     view.delay = link.delay;
+    view.timers = link.timers;
     view.measured_delay = modules_->link_state.get_measured_delay(id);
     view.is_up = modules_->link_state.is_adjacency_up(id);
     view.is_unstable = modules_->link_state.is_link_unstable(id);

@@ -39,6 +39,9 @@ class Router {
   void handle_link_closed(LinkId link, std::string_view cause);
   // `arrival_time` is for a frame that has waited. It must not precede the sending of the frame.
   void handle_link_frame(LinkId link, std::string_view bytes, TimePoint arrival_time = kNever);
+  // A datagram of the link's current connection, which may be lost, duplicated or reordered. It needs a
+  // preview like a frame.
+  void handle_link_datagram(LinkId link, std::string_view bytes, TimePoint arrival_time = kNever);
   // While a connection is not writable, the router sends only keepalives on it. A new connection is writable.
   void set_link_writable(LinkId link, bool is_writable);
 

@@ -127,9 +127,35 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
   propagate_changes();
 }
 
+void Router::Modules::receive_datagram(LinkId link, std::string_view bytes, TimePoint arrival_time) {
+  ScratchFrame frame;
+  if (!frame.decode(bytes)) {
+    begin_input().link_state.close_link(link, "a datagram does not decode");
+    propagate_changes();
+    return;
+  }
+  const bool was_blocked = link_state.get_send_budgets(link).is_any_exhausted();
+  const bool is_up = link_state.handle_datagram(link, *frame, arrival_time);
+  if (is_up) {
+    EvidenceTable& evidence = signaling.get_evidence();
+    evidence.set_timing(link, link_state.get_timing(link));
+    evidence.handle_ages(link, {frame->lsp_ages().data(), static_cast<std::size_t>(frame->lsp_ages_size())},
+                         link_state.get_age_origin(link, *frame));
+  }
+  // An invalid lease ends the adjacency, and any other may open the send window or renew expired evidence.
+  if (!is_up || was_blocked || signaling.get_evidence().get_change_time() <= context.now.monotonic) {
+    begin_input().propagate_changes();
+  } else if (link_state.needs_frame(link)) {
+    begin_work();
+  }
+}
+
 void Router::Modules::receive_ages(LinkId link, const wire::Frame& frame) {
   EvidenceTable& evidence = signaling.get_evidence();
   evidence.handle_ages(link, {frame.lsp_ages().data(), static_cast<std::size_t>(frame.lsp_ages_size())});
+  for (const auto& [origin, ages] : link_state.take_early_ages(link)) {
+    evidence.handle_ages(link, ages, origin);
+  }
   if (evidence.get_change_time() <= context.now.monotonic) {
     begin_input();
   }
@@ -214,9 +240,10 @@ void Router::Modules::send_frame(LinkId link, bool has_notifications) {
   if (has_plans) {
     datagrams.fill_frame(link, *frame, get_remaining_bytes(plan_bytes, budgets.share_bytes, *frame));
   }
-  const bool may_wait = !link_state.finish_frame(link, *frame) && is_lease_only;
-  context.output.link_frames.push_back(
-      {link, frame->SerializeAsString(), may_wait ? FramePriority::kKeepalive : FramePriority::kNormal});
+  if (!is_lease_only || !link_state.send_as_datagrams(link, *frame)) {
+    link_state.finish_frame(link, *frame);
+    context.output.link_frames.push_back({link, frame->SerializeAsString()});
+  }
 }
 
 }  // namespace pomona

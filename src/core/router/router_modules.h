@@ -57,6 +57,7 @@ struct Router::Modules {
   // In router_frames.cc.
   void preview_frame(LinkId link, std::string_view bytes, TimePoint now);
   void receive_frame(LinkId link, std::string_view bytes, TimePoint arrival_time);
+  void receive_datagram(LinkId link, std::string_view bytes, TimePoint arrival_time);
   void receive_ages(LinkId link, const wire::Frame& frame);
   void fill_ages(LinkId link, wire::Frame& frame, std::size_t max_bytes);
   void send_frames();

@@ -90,7 +90,7 @@ void Router::Modules::run_liveness() {
   // Digests and the drift of plans are checked on ticks, so that they need no wake-up of their own.
   EvidenceTable& evidence = signaling.get_evidence();
   if (link_state.run_keepalive_timer(/*may_advance=*/evidence.get_tick_time() <= context.now.monotonic)) {
-    evidence.update_change_time(context.now.monotonic + settings.timers.keepalive_interval);
+    evidence.update_change_time(context.now.monotonic + get_lease_timers(settings.timers).keepalive_interval);
     context.overload.set_batch_end(context.now.monotonic);  // The batch shares the wake-up of the tick.
     scheduler.wake_task(flooding_task);
     scheduler.wake_task(planning_task);

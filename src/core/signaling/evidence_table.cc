@@ -16,8 +16,8 @@ constexpr milliseconds kMaxRetryInterval{20};
 // A list that takes several keepalives is complete within half of the time that the path has.
 constexpr Duration kMaxListingTime = kPathAgeBudget / 2;
 
-TimePoint compute_confirmation_time(const LinkTiming& timing, std::uint32_t age_ms) {
-  return age_ms < kUnconfirmedAgeMs ? timing.echoed_at - milliseconds(age_ms) : TimePoint::min();
+TimePoint compute_confirmation_time(TimePoint echoed_at, std::uint32_t age_ms) {
+  return age_ms < kUnconfirmedAgeMs ? echoed_at - milliseconds(age_ms) : TimePoint::min();
 }
 
 }  // namespace
@@ -34,9 +34,9 @@ void EvidenceTable::confirm_tail_end(Label label, const AgeLimit& limit) {
 void EvidenceTable::confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
                                 const AgeLimit& downstream_limit) {
   LinkEntries& link = links_.at(out_link);
-  link.bindings.bind_label(out_label, label);
+  link.bindings.bind_label(out_label, label, link.timing.signaling_count);
   const Entry old_entry = entries_.contains(label) ? entries_[label] : Entry{};
-  set_entry(label, compute_confirmation_time(link.timing, age_ms),
+  set_entry(label, compute_confirmation_time(link.timing.echoed_at, age_ms),
             downstream_limit.extend(link.timing.round_trip));
   if (old_entry.list_index != kNotListed) {
     old_route_evidence_.try_emplace(label, old_entry.confirmed_at);
@@ -198,16 +198,19 @@ bool EvidenceTable::take_overdue_list(LinkId in_link, TimePoint now) {
   return std::exchange(match->second.quiet_until, now + std::chrono::minutes(1)) <= now;
 }
 
-void EvidenceTable::handle_ages(LinkId out_link, std::span<const std::uint32_t> ages) {
+void EvidenceTable::handle_ages(LinkId out_link, std::span<const std::uint32_t> ages,
+                                std::optional<AgeOrigin> origin) {
   LinkEntries& link = links_.at(out_link);
+  const auto [echoed_at, signaling_count] =
+      origin.value_or(AgeOrigin{link.timing.echoed_at, link.timing.signaling_count});
   for (const std::uint32_t age : ages) {
-    const Label label = link.bindings.find_listed_label(age >> kAgeBitCount);
+    const Label label = link.bindings.find_listed_label(age >> kAgeBitCount, signaling_count);
     if (label == LabelBindings::kUnbound) {
       continue;
     }
     Entry& entry = entries_[label];
     entry.confirmed_at =
-        std::max(entry.confirmed_at, compute_confirmation_time(link.timing, age & kUnconfirmedAgeMs));
+        std::max(entry.confirmed_at, compute_confirmation_time(echoed_at, age & kUnconfirmedAgeMs));
     if (entry.is_expired || (!old_route_evidence_.empty() && old_route_evidence_.contains(label))) {
       change_time_ = TimePoint::min();
     }

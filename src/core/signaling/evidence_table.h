@@ -71,7 +71,10 @@ class EvidenceTable {
   [[nodiscard]] bool take_overdue_list(LinkId in_link, TimePoint now);
   // The keepalives that left while their link was too slow.
   [[nodiscard]] std::uint64_t get_overdue_list_count() const { return overdue_list_count_; }
-  void handle_ages(LinkId out_link, std::span<const std::uint32_t> ages);
+  // Without `origin`, the ages are those of the latest frame. An age from before its label was bound is that
+  // of another LSP or route, and does not count.
+  void handle_ages(LinkId out_link, std::span<const std::uint32_t> ages,
+                   std::optional<AgeOrigin> origin = {});
   // Returns the links that need a keepalive before their next tick: an age that they have listed has reached
   // its limit, and there is newer evidence.
   [[nodiscard]] std::vector<LinkId> take_due_links(TimePoint now);

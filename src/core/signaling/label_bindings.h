@@ -13,8 +13,10 @@ class LabelBindings {
  public:
   static constexpr Label kUnbound = UINT32_MAX;
 
-  void bind_label(Label out_label, Label label) {
-    labels_[out_label] = label;
+  // `signaling_count` is that of the frame that assigns `out_label`. See LinkTiming.
+  void bind_label(Label out_label, Label label, std::uint64_t signaling_count) {
+    labels_[out_label] = {label, signaling_count};
+    last_signaling_count_ = signaling_count;
     last_list_.clear();
   }
 
@@ -23,15 +25,19 @@ class LabelBindings {
     last_list_.clear();
   }
 
-  // Returns the incoming label of the hop, or kUnbound.
-  [[nodiscard]] Label find_label(Label out_label) const {
+  // Returns the incoming label of the hop, or kUnbound unless it had `out_label` by `signaling_count`.
+  [[nodiscard]] Label find_label(Label out_label, std::uint64_t signaling_count = UINT64_MAX) const {
     const auto match = labels_.find(out_label);
-    return match == labels_.end() ? kUnbound : match->second;
+    return match == labels_.end() || match->second.signaling_count > signaling_count ? kUnbound
+                                                                                     : match->second.label;
   }
 
   // The same, for each label of the neighbor's lists in turn. A list usually repeats the last one, and
   // reading that in order costs a fraction of the cache misses of the hash table.
-  Label find_listed_label(Label out_label) {
+  Label find_listed_label(Label out_label, std::uint64_t signaling_count) {
+    if (signaling_count < last_signaling_count_) {
+      return find_label(out_label, signaling_count);
+    }
     if (list_index_ >= last_list_.size()) {
       const bool is_repeated = !last_list_.empty() && last_list_.front().out_label == out_label;
       list_index_ = is_repeated || last_list_.size() > labels_.size() ? 0 : last_list_.size();
@@ -46,6 +52,11 @@ class LabelBindings {
   }
 
  private:
+  struct Binding {
+    Label label = 0;
+    std::uint64_t signaling_count = 0;
+  };
+
   struct ListEntry {
     Label out_label = 0;
     Label label = kUnbound;
@@ -53,7 +64,8 @@ class LabelBindings {
 
   std::vector<ListEntry> last_list_;
   std::size_t list_index_ = 0;
-  absl::flat_hash_map<Label, Label> labels_;
+  std::uint64_t last_signaling_count_ = 0;
+  absl::flat_hash_map<Label, Binding> labels_;
 };
 
 }  // namespace pomona

@@ -59,7 +59,7 @@ void MoveScheduler::schedule_replacement(const Tunnel& tunnel) {
 
 TimePoint MoveScheduler::get_replacement_time(const Tunnel& tunnel) const {
   const auto* unconfirmed = tunnel.state.find<tunnel_state::Unconfirmed>();
-  return unconfirmed == nullptr ? kNever : unconfirmed->since + settings_.timers.hold_time;
+  return unconfirmed == nullptr ? kNever : unconfirmed->since + get_lease_timers(settings_.timers).hold_time;
 }
 
 void MoveScheduler::finish_move(SetupResult result) {
@@ -136,7 +136,7 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
   const bool needs_replacement = get_replacement_time(tunnel) <= get_now();
   if (needs_replacement && !context_.overload.is_admitted(WorkClass::kMove)) {
     // The evidence is late for lack of CPU time, and replacements would take the rest of that time.
-    reviews_.deferred.emplace(get_now() + settings_.timers.hold_time, tunnel.id);
+    reviews_.deferred.emplace(get_now() + get_lease_timers(settings_.timers).hold_time, tunnel.id);
   } else if (needs_replacement) {
     setups_.add_setup(tunnel, {SetupKind::kReplacement});
   } else if (!selector_.is_permitted(tunnel, *tunnel.active)) {
@@ -158,7 +158,7 @@ void MoveScheduler::update_age_limits(Tunnel& tunnel) {
   Lsp& lsp = *tunnel.active;
   if (const std::uint64_t digest = ted_.compute_delay_digest(lsp.edges);
       std::exchange(lsp.delay_digest, digest) != digest) {
-    lsp.limit_update_time = get_now() + settings_.timers.hold_time;
+    lsp.limit_update_time = get_now() + get_lease_timers(settings_.timers).hold_time;
     reviews_.deferred.emplace(lsp.limit_update_time, tunnel.id);
   } else if (lsp.limit_update_time <= get_now()) {
     lsp.limit_update_time = kNever;

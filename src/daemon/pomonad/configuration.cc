@@ -27,7 +27,8 @@ TransportSettings make_transport_settings(const RouterConfig& config, TlsContext
          .neighbor = link.neighbor,
          .address = host.address,
          .emulated_delay = host.emulated_delay,
-         .emulated_state = config.is_emulation_enabled ? host.emulated_state : EmulationState::kUp});
+         .emulated_state = config.is_emulation_enabled ? host.emulated_state : EmulationState::kUp,
+         .emulated_loss_probability = host.emulated_loss_percent.value_or(0) / 100});
   }
   return settings;
 }

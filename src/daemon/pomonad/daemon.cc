@@ -56,8 +56,11 @@ tl::expected<Daemon::Resources, std::string> Daemon::open_resources(
                     config.data_directory.string(), *conflict));
   }
   auto listener = handover ? FileDescriptor(dup(handover->link_socket.get())) : open_listener(config.listen);
-  return std::move(listener).map([&](FileDescriptor socket) {
-    return Resources{std::move(socket), std::move(*store), std::move(*stored_state)};
+  return std::move(listener).and_then([&](FileDescriptor socket) {
+    return open_datagram_socket(socket).map([&](FileDescriptor datagram_socket) {
+      return Resources{std::move(socket), std::move(datagram_socket), std::move(*store),
+                       std::move(*stored_state)};
+    });
   });
 }
 
@@ -68,7 +71,8 @@ Daemon::Daemon(std::filesystem::path config_file, const Configuration& configura
       log_(log),
       signal_watch_(loop_.get_poller(), signals.get_descriptor(),
                     [this, &signals](std::uint32_t /*events*/) { handle_signal(signals.take_signal()); }),
-      transport_(loop_.get_poller(), std::move(resources.listener), configuration.transport,
+      transport_(loop_.get_poller(), std::move(resources.listener), std::move(resources.datagram_socket),
+                 configuration.transport,
                  [&log](std::string_view code, std::string_view message) {
                    log.write_entry(LogLevel::kWarning, code, message);
                  }),

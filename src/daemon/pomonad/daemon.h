@@ -28,6 +28,7 @@ class Daemon : private ApiBackend {
  private:
   struct Resources {
     FileDescriptor listener;
+    FileDescriptor datagram_socket;
     Store store;
     StoredState stored_state;
   };

@@ -118,6 +118,8 @@ StatusView Daemon::get_status() {
   status.counters.insert({{"wakeups", loop_.get_wakeup_count()},
                           {"slices", host_.get_slice_count()},
                           {"cpu_time_us", read_clock(CLOCK_PROCESS_CPUTIME_ID).count()},
+                          {"datagrams_sent", transport.datagrams_sent},
+                          {"datagrams_rejected", transport.datagrams_rejected},
                           {"read_calls", transport.read_calls},
                           {"write_calls", transport.write_calls},
                           {"frames_received", transport.frames_received},

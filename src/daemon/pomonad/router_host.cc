@@ -66,14 +66,15 @@ void RouterHost::begin_slice() {
   ++slice_count_;
   Instant now = read_clocks();
   if (now.monotonic >= read_deadline_) {
-    transport_.read_deferred_keepalives();
+    transport_.read_datagrams();
     transport_.run_timers(read_monotonic_clock());
     now = read_clocks();
   }
   const std::vector<StreamEvent> events = transport_.take_events();
   for (const StreamEvent& event : events) {
     const auto* link = std::get_if<LinkId>(&event.stream);
-    if (link != nullptr && event.kind == StreamEvent::Kind::kFrame) {
+    if (link != nullptr &&
+        (event.kind == StreamEvent::Kind::kFrame || event.kind == StreamEvent::Kind::kDatagram)) {
       router_.preview_link_frame(now, *link, event.data);
     }
   }
@@ -108,6 +109,8 @@ void RouterHost::deliver_link_event(LinkId link, const StreamEvent& event) {
       return router_.handle_link_connected(link);
     case StreamEvent::Kind::kFrame:
       return router_.handle_link_frame(link, event.data, event.arrival_time);
+    case StreamEvent::Kind::kDatagram:
+      return router_.handle_link_datagram(link, event.data, event.arrival_time);
     case StreamEvent::Kind::kBlocked:
     case StreamEvent::Kind::kWritable:
       return router_.set_link_writable(link, event.kind == StreamEvent::Kind::kWritable);
@@ -124,6 +127,7 @@ void RouterHost::deliver_session_event(const SessionId& session, const StreamEve
       return router_.handle_session_frame(session, event.data);
     case StreamEvent::Kind::kBlocked:
     case StreamEvent::Kind::kWritable:
+    case StreamEvent::Kind::kDatagram:
       return;
     case StreamEvent::Kind::kClosed:
       return router_.handle_session_closed(session);
@@ -157,12 +161,13 @@ void RouterHost::finish_slice() {
 
 void RouterHost::send_frames(const Output& output) {
   for (const LinkFrame& frame : output.link_frames) {
-    transport_.queue_frame(frame.link, frame.bytes, frame.priority);
+    transport_.queue_frame(frame.link, frame.bytes);
   }
   for (const SessionFrame& frame : output.session_frames) {
     transport_.queue_frame(frame.session, frame.bytes);
   }
   transport_.flush_frames();
+  transport_.send_datagrams(output.link_datagrams);
   for (const LinkId link : output.link_closes) {
     transport_.close_stream(link);
   }

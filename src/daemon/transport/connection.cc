@@ -17,18 +17,9 @@ constexpr std::size_t kMaxIdleBufferBytes = 1024;
 
 // How late a delayed segment may leave, in order to share a wake-up.
 constexpr Duration kFrameSlack = std::chrono::microseconds(50);
-// The low-water mark of a local link. It holds the keepalives of one interval for up to about 100 LSPs.
-constexpr int kWakeupBytes = 1024;
-
-// Above every delay that a configuration permits.
-constexpr Duration kMaxMarkedDelay = std::chrono::seconds(1);
 
 constexpr std::string_view kRevocationCause =
     "the peer has proved no network key that this router still lists";
-
-Duration get_slack(Marker::Kind kind) {
-  return kind == Marker::Kind::kKeepalivesDue ? Duration::max() : kFrameSlack;
-}
 
 Marker make_ports_marker(std::uint16_t sender_port, std::uint16_t receiver_port) {
   return {Marker::Kind::kPorts, TimePoint(Duration(std::int64_t{read_clock_id()} << 32U |
@@ -83,41 +74,50 @@ void Connection::apply_keys(const std::vector<NetworkKey>& keys, Duration proof_
     timeout_time_ = is_revoked ? std::min(timeout_time_, read_monotonic_clock() + proof_timeout) : kNever;
     for (const KeyProof& proof : tls_->prove_keys(keys)) {
       append_key_proof(queued_plaintext_, proof);
-      // Unlike a keepalive, a proof must wake the peer, whose next reload depends on it.
-      queued_priority_ = std::max(queued_priority_, FramePriority::kNormal);
     }
   }
 }
 
-void Connection::queue_frame(std::string_view frame, FramePriority priority) {
+void Connection::queue_frame(std::string_view frame) {
   append_frame(queued_plaintext_, frame);
-  queued_priority_ = std::max(queued_priority_, priority);
   ++environment_.counters.frames_sent;
 }
 
 void Connection::flush_frames(TimePoint now) {
-  const FramePriority priority = std::exchange(queued_priority_, FramePriority::kKeepalive);
   const bool is_marked = !queued_plaintext_.empty() && is_local_;
-  const TimePoint due_time = std::max(last_marked_due_time_, now + outgoing_.get_delay());
+  const TimePoint send_time =
+      now + loss_.draw_retransmission_delay(queued_plaintext_.size(), 2 * outgoing_.get_delay());
+  const TimePoint due_time = std::max(last_marked_due_time_, send_time + outgoing_.get_delay());
   if (is_marked) {
-    prepend_marker(queued_plaintext_, {priority == FramePriority::kKeepalive ? Marker::Kind::kKeepalivesDue
-                                                                             : Marker::Kind::kFramesDue,
-                                       due_time});
+    prepend_marker(queued_plaintext_, {Marker::Kind::kFramesDue, due_time});
   }
-  std::string ciphertext = encrypt_queued_plaintext(priority);
+  std::string ciphertext = encrypt_queued_plaintext();
   if (is_marked && outgoing_.is_empty() && outgoing_.is_passing()) {
     last_marked_due_time_ = due_time;
     send_ciphertext(std::move(ciphertext));
   } else if (!ciphertext.empty()) {
-    outgoing_.push_bytes(now, std::move(ciphertext), kFrameSlack);
+    outgoing_.push_bytes(send_time, std::move(ciphertext), kFrameSlack);
     run_timers(now);
   }
 }
 
-std::string Connection::encrypt_queued_plaintext(FramePriority priority) {
+TimePoint Connection::admit_datagram(TimePoint now) {
+  if (!outgoing_.is_passing()) {
+    outgoing_.drop_segments_after(now);
+    return kNever;
+  }
+  const TimePoint due_time = now + outgoing_.get_delay();
+  last_marked_due_time_ = is_local_ ? std::max(last_marked_due_time_, due_time) : last_marked_due_time_;
+  return loss_.draw_loss() ? kNever : due_time;
+}
+
+void Connection::set_emulated_loss(double probability) {
+  loss_ = PacketLoss(probability, probability > 0 ? std::random_device()() : 0);
+}
+
+std::string Connection::encrypt_queued_plaintext() {
   if (!queued_plaintext_.empty()) {
-    const bool is_padded = is_local_ && priority != FramePriority::kKeepalive;
-    const auto result = tls_->encrypt(queued_plaintext_, is_padded ? kWakeupBytes : 0);
+    const auto result = tls_->encrypt(queued_plaintext_);
     erase_prefix(queued_plaintext_, queued_plaintext_.size());
     if (!result) {
       fail(result.error());
@@ -136,7 +136,7 @@ void Connection::set_emulation(Duration delay, EmulationState state) {
       phase_ != Phase::kFinished) {
     outgoing_.drop_segments_after(TimePoint::min());
     prepend_marker(queued_plaintext_, {Marker::Kind::kCut, now});
-    send_ciphertext(encrypt_queued_plaintext(FramePriority::kNormal));
+    send_ciphertext(encrypt_queued_plaintext());
   }
 }
 
@@ -228,14 +228,6 @@ void Connection::read_socket() {
     flush_frames(read_monotonic_clock());
   }
   consume_plaintext();
-  update_low_water_mark(std::cmp_equal(size, buffer.size()) || tls_->has_partial_record() ||
-                        !received_plaintext_.empty());
-}
-
-void Connection::read_deferred_keepalives() {
-  if (phase_ == Phase::kEstablished && low_water_mark_ > 1) {
-    read_socket();
-  }
 }
 
 void Connection::handle_established() {
@@ -257,23 +249,7 @@ void Connection::handle_key_proof(const KeyProof& proof) {
 
 void Connection::handle_ports_marker(const Marker& marker) {
   const auto ports = find_local_ports(socket_);
-  const bool is_direct = ports && marker == make_ports_marker(ports->peer_port, ports->own_port);
-  // The peer may have set its low-water mark before the earlier, unpadded writes arrived. A padded copy of
-  // the marker wakes it.
-  if (!std::exchange(is_local_, is_direct) && is_direct) {
-    prepend_marker(queued_plaintext_, make_ports_marker(ports->own_port, ports->peer_port));
-    queued_priority_ = FramePriority::kNormal;
-    flush_frames(read_monotonic_clock());
-    environment_.listener.schedule_connection(*this);
-  }
-}
-
-// The remainder of a write may be shorter than the mark.
-void Connection::update_low_water_mark(bool is_read_incomplete) {
-  const int mark = is_local_ && !is_read_incomplete ? kWakeupBytes : 1;
-  if (phase_ == Phase::kEstablished && std::exchange(low_water_mark_, mark) != mark) {
-    set_low_water_mark(socket_, mark);
-  }
+  is_local_ = ports && marker == make_ports_marker(ports->peer_port, ports->own_port);
 }
 
 void Connection::consume_plaintext() {
@@ -303,6 +279,7 @@ void Connection::handle_marker(const Marker& marker, TimePoint now) {
     fail("an emulation marker is too far in the future");
   } else if (marker.kind == Marker::Kind::kCut) {
     incoming_.drop_segments_after(marker.time);
+    cut_time_ = marker.time;
   } else {
     incoming_marker_ = marker;
   }
@@ -315,7 +292,7 @@ void Connection::handle_frame(std::string_view frame, TimePoint now) {
     environment_.listener.handle_event(*this, StreamEvent::Kind::kFrame, std::string(frame),
                                        is_marked ? incoming_marker_.time : now);
   } else {
-    incoming_.push_bytes(incoming_marker_.time, std::string(frame), get_slack(incoming_marker_.kind));
+    incoming_.push_bytes(incoming_marker_.time, std::string(frame), kFrameSlack);
     environment_.listener.schedule_connection(*this);
   }
 }

@@ -3,10 +3,6 @@
 // The emulated delay is served at one of two places. By default the sender holds the ciphertext. If both ends
 // read the same clock, the sender writes at once with a marker, and the receiver holds the frames. Then a
 // frame in flight does not need the sender's CPU again, as on a fiber.
-//
-// On such a local link, keepalives wake nobody: the socket has a low-water mark, and every other write is
-// padded to it. The receiver reads them with read_deferred_keepalives, and the marker tells it when they
-// arrived.
 #pragma once
 
 #include "daemon/transport/framing.h"
@@ -14,6 +10,7 @@
 #include "daemon/transport/stream.h"
 #include "daemon/transport/tls_channel.h"
 #include "emulation/delay_line.h"
+#include "emulation/packet_loss.h"
 
 namespace pomona {
 
@@ -31,7 +28,7 @@ class Connection {
    public:
     virtual ~Listener() = default;
     virtual void handle_established(Connection& connection) = 0;
-    // Reports kFrame, kBlocked and kWritable.
+    // Reports all kinds between kConnected and kClosed.
     virtual void handle_event(Connection& connection, StreamEvent::Kind kind, std::string data,
                               TimePoint arrival_time) = 0;
     // A read has made has_timers() true.
@@ -68,11 +65,18 @@ class Connection {
   }
 
   // Requires kEstablished. All frames up to the next flush_frames() share one write.
-  void queue_frame(std::string_view frame, FramePriority priority);
+  void queue_frame(std::string_view frame);
   void flush_frames(TimePoint now);
 
-  // Reads the keepalives that have not made the socket readable.
-  void read_deferred_keepalives();
+  // Applies the emulation to a datagram that leaves at `now`. Returns when it arrives, or kNever. On a local
+  // link the datagram carries that time, and the receiver holds it.
+  TimePoint admit_datagram(TimePoint now);
+  // The peer's datagrams that are due after this time never arrive.
+  [[nodiscard]] TimePoint get_cut_time() const { return cut_time_; }
+  [[nodiscard]] bool is_passing() const { return outgoing_.is_passing(); }
+  [[nodiscard]] bool is_local() const { return is_local_; }
+  [[nodiscard]] const TlsChannel& get_tls() const { return *tls_; }
+  [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }
 
   // Delivers the segments that are due, and applies the timeout of the current phase.
   void run_timers(TimePoint now);
@@ -86,6 +90,7 @@ class Connection {
 
   // Applies to what this end sends.
   void set_emulation(Duration delay, EmulationState state);
+  void set_emulated_loss(double probability);
 
   // If a cut drops the close, the socket stays open for `linger_time`, so that the peer learns nothing from
   // it.
@@ -103,14 +108,13 @@ class Connection {
   void handle_established();
   void handle_key_proof(const KeyProof& proof);
   void handle_ports_marker(const Marker& marker);
-  void update_low_water_mark(bool is_read_incomplete);
   void handle_socket_events(std::uint32_t events);
   void read_socket();
   void consume_plaintext();
   void handle_frame(std::string_view frame, TimePoint now);
   void handle_marker(const Marker& marker, TimePoint now);
   void report_due_frames(TimePoint now);
-  std::string encrypt_queued_plaintext(FramePriority priority);
+  std::string encrypt_queued_plaintext();
   void send_ciphertext(std::string ciphertext);
   void write_socket();
   void start_handshake_timeout();
@@ -118,14 +122,14 @@ class Connection {
 
   Environment environment_;
   Phase phase_ = Phase::kHandshaking;
-  FramePriority queued_priority_ = FramePriority::kKeepalive;  // The highest among the queued frames.
   bool is_blocked_ = false;
   TimePoint timeout_time_;
   std::optional<Duration> connect_timeout_;  // Until the first write or read.
   std::vector<NetworkKey> awaited_keys_;     // The peer must prove one of these before `timeout_time_`.
   bool is_local_ = false;                    // The peer reads the same clock, and no proxy lies between.
-  int low_water_mark_ = 1;
-  TimePoint last_marked_due_time_;  // Of the frames that the peer holds for this end.
+  TimePoint cut_time_ = kNever;
+  PacketLoss loss_;
+  TimePoint last_marked_due_time_;  // Of the frames and datagrams that the peer holds for this end.
   Marker incoming_marker_;          // The latest due time that the peer has sent.
   DelayLine outgoing_;              // Ciphertext.
   DelayLine incoming_;              // Frames.

@@ -19,9 +19,8 @@ struct Marker {
   enum class Kind : std::uint32_t {
     // `time` holds the sender's clock ID, and its two port numbers, which show whether a proxy lies between.
     kPorts = 0xFFFF'FFFC,
-    kFramesDue,      // The following frames arrive at `time`.
-    kKeepalivesDue,  // The same, and they wake nobody.
-    kCut,            // The link was cut at `time`, so frames due later never arrive.
+    kFramesDue,          // The following frames arrive at `time`.
+    kCut = 0xFFFF'FFFF,  // The link was cut at `time`, so frames due later never arrive.
   };
 
   Kind kind = Kind::kFramesDue;
@@ -29,6 +28,9 @@ struct Marker {
 
   bool operator==(const Marker&) const = default;
 };
+
+// Above every delay that a configuration permits, with the retransmissions of an emulated loss.
+inline constexpr Duration kMaxMarkedDelay = std::chrono::seconds(10);
 
 // Shows that the sender holds another network key than that of the handshake.
 using KeyProof = std::array<unsigned char, 32>;

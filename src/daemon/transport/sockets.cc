@@ -52,6 +52,13 @@ const sockaddr* get_pointer(const SocketAddress& address) {
   return reinterpret_cast<const sockaddr*>(&address.storage);
 }
 
+std::optional<SocketAddress> find_own_address(const FileDescriptor& socket) {
+  SocketAddress address;
+  const int status =
+      getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length);
+  return status == 0 ? std::optional(address) : std::nullopt;
+}
+
 // On failure the result is not open, and errno holds the cause.
 FileDescriptor open_socket(const SocketAddress& address) {
   FileDescriptor result(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -97,22 +104,36 @@ tl::expected<FileDescriptor, std::string> open_listener(const Endpoint& endpoint
   return listener;
 }
 
-std::optional<PortPair> find_local_ports(const FileDescriptor& socket) {
-  SocketAddress own_address;
-  SocketAddress peer_address;
-  if (getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own_address.storage), &own_address.length) !=
-          0 ||
-      getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer_address.storage), &peer_address.length) !=
-          0) {
-    return std::nullopt;
+tl::expected<FileDescriptor, std::string> open_datagram_socket(const FileDescriptor& listener) {
+  constexpr int kBufferBytes = 1 << 20;  // The kernel limits it to net.core.rmem_max.
+  const SocketAddress address = find_own_address(listener).value();
+  FileDescriptor result(socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!result.is_open() ||
+      setsockopt(result.get(), SOL_SOCKET, SO_RCVBUF, &kBufferBytes, sizeof(kBufferBytes)) != 0 ||
+      bind(result.get(), get_pointer(address), address.length) != 0) {
+    const std::string cause = format_system_error();
+    return tl::unexpected(fmt::format("cannot listen on {} with UDP: {}",
+                                      format_endpoint(convert_to_endpoint(address)), cause));
   }
-  const Endpoint own = convert_to_endpoint(own_address);
-  const Endpoint peer = convert_to_endpoint(peer_address);
-  return own.host == peer.host ? std::optional(PortPair{own.port, peer.port}) : std::nullopt;
+  return result;
 }
 
-void set_low_water_mark(const FileDescriptor& socket, int byte_count) {
-  setsockopt(socket.get(), SOL_SOCKET, SO_RCVLOWAT, &byte_count, sizeof(byte_count));
+std::optional<SocketAddress> find_peer_address(const FileDescriptor& socket) {
+  SocketAddress address;
+  const int status =
+      getpeername(socket.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length);
+  return status == 0 ? std::optional(address) : std::nullopt;
+}
+
+std::optional<PortPair> find_local_ports(const FileDescriptor& socket) {
+  const auto own_address = find_own_address(socket);
+  const auto peer_address = find_peer_address(socket);
+  if (!own_address || !peer_address) {
+    return std::nullopt;
+  }
+  const Endpoint own = convert_to_endpoint(*own_address);
+  const Endpoint peer = convert_to_endpoint(*peer_address);
+  return own.host == peer.host ? std::optional(PortPair{own.port, peer.port}) : std::nullopt;
 }
 
 tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& address) {

@@ -1,4 +1,4 @@
-// Non-blocking TCP sockets, with the options that links and replica sessions need.
+// Non-blocking sockets, with the options that links and replica sessions need.
 #pragma once
 
 #include <sys/socket.h>
@@ -25,6 +25,8 @@ tl::expected<std::vector<SocketAddress>, std::string> resolve_addresses(const En
 Endpoint convert_to_endpoint(const SocketAddress& address);
 
 tl::expected<FileDescriptor, std::string> open_listener(const Endpoint& endpoint);
+// Returns a UDP socket with the address and the port of `listener`.
+tl::expected<FileDescriptor, std::string> open_datagram_socket(const FileDescriptor& listener);
 
 struct PortPair {
   std::uint16_t own_port = 0;
@@ -33,8 +35,7 @@ struct PortPair {
 
 // Returns the ports of a connection whose ends have the same address.
 std::optional<PortPair> find_local_ports(const FileDescriptor& socket);
-// `socket` becomes readable only when it holds `byte_count` bytes, or is closed.
-void set_low_water_mark(const FileDescriptor& socket, int byte_count);
+std::optional<SocketAddress> find_peer_address(const FileDescriptor& socket);
 
 // The socket becomes writable once it is connected. A failure appears on its first read or write.
 tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& address);

@@ -11,11 +11,11 @@ using StreamId = std::variant<LinkId, SessionId>;
 
 // The events of one connection are kConnected, any number of the middle kinds, and kClosed.
 struct StreamEvent {
-  enum class Kind : std::uint8_t { kConnected, kFrame, kBlocked, kWritable, kClosed };
+  enum class Kind : std::uint8_t { kConnected, kFrame, kBlocked, kWritable, kDatagram, kClosed };
 
   StreamId stream;
   Kind kind = Kind::kFrame;
-  std::string data;                 // The frame, or the cause of the close.
+  std::string data;                 // The frame or datagram, or the cause of the close.
   TimePoint arrival_time = kNever;  // Of a frame that waited before it was read.
 };
 
@@ -23,7 +23,9 @@ struct TransportCounters {
   std::uint64_t read_calls = 0;
   std::uint64_t write_calls = 0;
   std::uint64_t frames_received = 0;
-  std::uint64_t frames_sent = 0;
+  std::uint64_t frames_sent = 0;  // With the datagrams.
+  std::uint64_t datagrams_sent = 0;
+  std::uint64_t datagrams_rejected = 0;
   std::uint64_t bytes_received = 0;
   std::uint64_t bytes_sent = 0;
   std::uint64_t handshakes = 0;

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include <bit>
+#include <boost/endian/conversion.hpp>
+
 #include "core/model/invariant.h"
 
 namespace pomona {
@@ -53,8 +56,7 @@ tl::expected<void, std::string> TlsChannel::decrypt(std::string_view ciphertext,
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   while (!input_.empty()) {
     std::size_t size = 0;
-    has_partial_record_ = SSL_read_ex(ssl_.get(), record.data(), record.size(), &size) != 1;
-    if (has_partial_record_) {
+    if (SSL_read_ex(ssl_.get(), record.data(), record.size(), &size) != 1) {
       return check_failure();
     }
     plaintext.append(record.data(), size);
@@ -62,9 +64,7 @@ tl::expected<void, std::string> TlsChannel::decrypt(std::string_view ciphertext,
   return {};
 }
 
-tl::expected<void, std::string> TlsChannel::encrypt(std::string_view plaintext,
-                                                    std::size_t min_record_bytes) {
-  SSL_set_block_padding(ssl_.get(), plaintext.size() < min_record_bytes ? min_record_bytes : 0);
+tl::expected<void, std::string> TlsChannel::encrypt(std::string_view plaintext) {
   records_since_key_update_ += 1 + plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH;
   if (records_since_key_update_ >= kRecordsPerKey &&
       SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
@@ -115,6 +115,18 @@ KeyProof TlsChannel::compute_proof(const NetworkKey& key, bool is_acceptor) cons
                                           key.secret.data(), key.secret.size(), 1) == 1,
                "{}", take_tls_error());
   return proof;
+}
+
+DatagramSecrets TlsChannel::export_datagram_secrets(bool is_acceptor, std::uint64_t epoch) const {
+  const std::string_view label =
+      is_acceptor ? "EXPERIMENTAL pomona datagrams acceptor" : "EXPERIMENTAL pomona datagrams dialer";
+  std::array<unsigned char, sizeof(epoch)> context{};
+  boost::endian::store_big_u64(context.data(), epoch);
+  std::array<unsigned char, sizeof(DatagramSecrets)> bytes{};
+  POMONA_CHECK(SSL_export_keying_material(ssl_.get(), bytes.data(), bytes.size(), label.data(), label.size(),
+                                          context.data(), context.size(), 1) == 1,
+               "{}", take_tls_error());
+  return std::bit_cast<DatagramSecrets>(bytes);
 }
 
 tl::expected<void, std::string> TlsChannel::continue_handshake() {

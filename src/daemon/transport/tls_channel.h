@@ -8,6 +8,7 @@
 #include <optional>
 #include <utility>
 
+#include "daemon/transport/datagram_cipher.h"
 #include "daemon/transport/framing.h"
 #include "daemon/transport/preamble.h"
 #include "daemon/transport/tls_context.h"
@@ -29,9 +30,8 @@ class TlsChannel {
 
   // Consumes all of `ciphertext`, and appends what it decrypts to `plaintext`. An error ends the channel.
   tl::expected<void, std::string> decrypt(std::string_view ciphertext, std::string& plaintext);
-  // Requires is_established(). A record is padded to `min_record_bytes` (RFC 8446, section 5.4).
-  tl::expected<void, std::string> encrypt(std::string_view plaintext, std::size_t min_record_bytes = 0);
-  [[nodiscard]] bool has_partial_record() const { return has_partial_record_; }
+  // Requires is_established().
+  tl::expected<void, std::string> encrypt(std::string_view plaintext);
 
   // The bytes to send, which either call above may produce.
   [[nodiscard]] std::string take_ciphertext() { return std::exchange(output_, {}); }
@@ -45,6 +45,8 @@ class TlsChannel {
   void add_peer_proof(const KeyProof& proof);
   // Returns whether the peer has used a key, and has proved none of `keys`.
   [[nodiscard]] bool is_peer_revoked(const std::vector<NetworkKey>& keys) const;
+  // Returns the secrets of the datagrams that one end sends. Requires is_established().
+  [[nodiscard]] DatagramSecrets export_datagram_secrets(bool is_acceptor, std::uint64_t epoch) const;
 
  private:
   explicit TlsChannel(const TlsContext& context);
@@ -69,7 +71,6 @@ class TlsChannel {
   std::string_view input_;
   std::string output_;
   bool is_established_ = false;
-  bool has_partial_record_ = false;
   std::size_t records_since_key_update_ = 0;
 
   std::string identity_;

@@ -8,12 +8,13 @@
 
 namespace pomona {
 
-Transport::Transport(Poller& poller, FileDescriptor listener, TransportSettings settings,
-                     FailureHandler report_failure)
+Transport::Transport(Poller& poller, FileDescriptor listener, FileDescriptor datagram_socket,
+                     TransportSettings settings, FailureHandler report_failure)
     : poller_(poller),
       report_failure_(std::move(report_failure)),
       listener_(std::move(listener)),
-      listener_watch_(poller, listener_.get(), [this](std::uint32_t /*events*/) { accept_connection(); }) {
+      listener_watch_(poller, listener_.get(), [this](std::uint32_t /*events*/) { accept_connection(); }),
+      datagrams_({poller, *this, counters_}, std::move(datagram_socket)) {
   apply_settings(std::move(settings));
   listener_watch_.set_events(EPOLLIN);
 }
@@ -31,6 +32,7 @@ void Transport::apply_settings(TransportSettings settings) {
     Stream& stream = streams_.at(id);
     stream.link = link.name;
     stream.emulated_delay = link.emulated_delay;
+    stream.emulated_loss_probability = link.emulated_loss_probability;
     apply_emulation_state(id, link.emulated_state.value_or(stream.emulated_state));
   }
   update_streams();
@@ -125,6 +127,7 @@ void Transport::apply_emulation_state(LinkId link, EmulationState state) {
   }
   for (const auto& connection : connections_) {
     if (connection->get_peer().stream == id) {
+      connection->set_emulated_loss(stream.emulated_loss_probability);
       connection->set_emulation(stream.emulated_delay, state);
     }
   }
@@ -133,15 +136,23 @@ void Transport::apply_emulation_state(LinkId link, EmulationState state) {
   }
 }
 
-void Transport::read_deferred_keepalives() {
-  for (const auto& connection : connections_) {
-    connection->read_deferred_keepalives();
+void Transport::send_datagrams(std::span<const LinkFrame> datagrams) {
+  if (datagrams.empty()) {
+    return;
   }
+  apply_due_emulation_states();
+  const TimePoint now = read_monotonic_clock();
+  for (const auto& [link, bytes] : datagrams) {
+    if (!events_.has_connected_event(link)) {
+      datagrams_.queue_datagram(link, bytes, now);
+    }
+  }
+  datagrams_.flush_datagrams(now);
 }
 
-void Transport::queue_frame(const StreamId& stream, std::string_view frame, FramePriority priority) {
+void Transport::queue_frame(const StreamId& stream, std::string_view frame) {
   if (Connection* connection = find_announced_connection(stream)) {
-    connection->queue_frame(frame, priority);
+    connection->queue_frame(frame);
     unflushed_connections_.push_back(connection);
   }
 }
@@ -195,6 +206,7 @@ void Transport::run_connection_timers(TimePoint now) {
 
 void Transport::run_timers(TimePoint now) {
   flush_frames();
+  datagrams_.flush_datagrams(now);
   run_connection_timers(now);
   report_key_proofs();
   if (now >= accept_resume_time_) {
@@ -204,7 +216,8 @@ void Transport::run_timers(TimePoint now) {
 }
 
 TimePoint Transport::get_next_deadline() const {
-  TimePoint deadline = std::min(accept_resume_time_, emulation_schedule_.get_next_due_time());
+  TimePoint deadline = std::min(
+      {accept_resume_time_, emulation_schedule_.get_next_due_time(), datagrams_.get_next_deadline()});
   TimePoint delivery_deadline = kNever;
   for (Connection* connection : scheduled_connections_) {
     deadline = std::min(deadline, connection->get_timeout_time());
@@ -245,6 +258,7 @@ void Transport::release_stream(Connection& connection, std::string_view cause) {
     return;
   }
   entry->second.connection = nullptr;
+  datagrams_.remove_connection(connection);
   next_dial_time_ = {};
   if (connection.get_phase() == Connection::Phase::kEstablished) {
     handle_event(connection, StreamEvent::Kind::kClosed, std::string(cause), kNever);
@@ -277,6 +291,10 @@ void Transport::handle_established(Connection& connection) {
   }
   stream.connection = &connection;
   stream.last_failure.clear();
+  if (const auto* link = std::get_if<LinkId>(&id)) {
+    connection.set_emulated_loss(stream.emulated_loss_probability);
+    datagrams_.add_connection(*link, connection);
+  }
   if (stream.dialer) {
     stream.dialer->handle_established(read_monotonic_clock());
   }
@@ -288,7 +306,7 @@ void Transport::handle_event(Connection& connection, StreamEvent::Kind kind, std
                              TimePoint arrival_time) {
   const StreamId& id = *connection.get_peer().stream;
   const auto* link = std::get_if<LinkId>(&id);
-  if (kind == StreamEvent::Kind::kFrame && link != nullptr &&
+  if ((kind == StreamEvent::Kind::kFrame || kind == StreamEvent::Kind::kDatagram) && link != nullptr &&
       emulation_schedule_.is_signal_lost(*link, arrival_time)) {
     return;  // The socket was read before the next run_timers, which closes the connection.
   }

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "daemon/transport/connection.h"
+#include "daemon/transport/datagram_links.h"
 #include "daemon/transport/dialer.h"
 #include "daemon/transport/event_queue.h"
 #include "emulation/emulation_schedule.h"
@@ -21,6 +22,7 @@ struct TransportLink {
   Endpoint address;
   Duration emulated_delay{};
   std::optional<EmulationState> emulated_state;  // nullopt keeps the current state.
+  double emulated_loss_probability = 0;
 };
 
 struct TransportSettings {
@@ -37,8 +39,9 @@ class Transport : private Connection::Listener {
   // Receives each failure of a connection, for the log. Repeated failures of a dialer are reported once.
   using FailureHandler = std::function<void(std::string_view code, std::string_view message)>;
 
-  Transport(Poller& poller, FileDescriptor listener, TransportSettings settings,
-            FailureHandler report_failure);
+  // `datagram_socket` is the result of open_datagram_socket.
+  Transport(Poller& poller, FileDescriptor listener, FileDescriptor datagram_socket,
+            TransportSettings settings, FailureHandler report_failure);
 
   // A connection stays unless its stream is removed, its peer changes, or the peer proves no listed key
   // within the hold time.
@@ -58,14 +61,14 @@ class Transport : private Connection::Listener {
     return emulation_schedule_.get_change_count();
   }
 
-  // Reads the keepalives that wake nobody. Call it before a lease or evidence may expire.
-  void read_deferred_keepalives();
+  // Reads the datagrams, which may wake nobody. Call it before a lease or evidence may expire.
+  void read_datagrams() { datagrams_.read_datagrams(); }
   [[nodiscard]] bool has_events() const { return events_.has_events(); }
   [[nodiscard]] std::vector<StreamEvent> take_events() { return events_.take_batch(); }
 
   // These apply to the connection that the taken events describe, and do nothing if it is gone.
-  void queue_frame(const StreamId& stream, std::string_view frame,
-                   FramePriority priority = FramePriority::kNormal);
+  void queue_frame(const StreamId& stream, std::string_view frame);
+  void send_datagrams(std::span<const LinkFrame> datagrams);
   void close_stream(const StreamId& stream);
   // Hands the queued frames to their links. The emulated delay counts from this call.
   void flush_frames();
@@ -91,6 +94,7 @@ class Transport : private Connection::Listener {
     Connection* connection = nullptr;
     Duration emulated_delay{};
     EmulationState emulated_state = EmulationState::kUp;
+    double emulated_loss_probability = 0;
     std::string peer;
     std::string link;  // Empty for a replica session.
     std::unique_ptr<Dialer> dialer;
@@ -144,6 +148,7 @@ class Transport : private Connection::Listener {
   EmulationSchedule emulation_schedule_;
   EventQueue events_;
   TransportCounters counters_;
+  DatagramLinks datagrams_;
 };
 
 }  // namespace pomona

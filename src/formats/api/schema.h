@@ -233,6 +233,8 @@ void visit_fields(auto& fields, Is<LinkView> auto& link) {
   fields.add("delay_us", link.delay);
   fields.add_optional("unstable", link.is_unstable);
   fields.add_if_set("measured_delay_us", link.measured_delay);
+  fields.add_if_set("keepalive_interval_ms", link.timers.keepalive_interval_ms);
+  fields.add_if_set("hold_time_ms", link.timers.hold_time_ms);
   fields.add_if_set("load_age_us", link.load_age);
   fields.add_if_set("claims", link.claims);
   fields.add("reservations", link.reservations);

@@ -44,8 +44,11 @@ void bind_fields(auto& binder, LinkTable& link) {
   binder.bind_optional("delay_us", DurationField<Duration>{link.settings.delay});
   binder.bind_optional("srlgs", link.settings.srlgs);
   binder.bind_optional("admin_groups", link.settings.admin_groups);
+  binder.bind_optional("keepalive_interval_ms", link.settings.timers.keepalive_interval_ms);
+  binder.bind_optional("hold_time_ms", link.settings.timers.hold_time_ms);
   binder.bind_optional("load_mbps", link.config.load_mbps);
   binder.bind_optional("emulated_delay_us", DurationField<Duration>{link.config.emulated_delay});
+  binder.bind_optional("emulated_loss_percent", link.config.emulated_loss_percent);
   binder.bind_optional("emulated_state", link.config.emulated_state);
 }
 

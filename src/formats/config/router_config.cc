@@ -61,9 +61,16 @@ std::optional<std::string> find_link_config_error(const LinkConfig& link, const 
   if (!config.is_emulation_enabled && (is_cut || link.emulated_delay > Duration::zero())) {
     return "emulated_delay_us and emulated_state need emulation = true";
   }
-  if (3 * link.emulated_delay >= config.settings.timers.hold_time) {
-    return fmt::format("emulated_delay_us is {}, but a handshake takes three delays and ends at hold_time_ms",
-                       link.emulated_delay.count());
+  if (link.emulated_loss_percent > 0 && !config.is_emulation_enabled) {
+    return "emulated_loss_percent needs emulation = true";
+  }
+  if (link.emulated_loss_percent > 100) {
+    return fmt::format("emulated_loss_percent is {}, and the maximum is 100", *link.emulated_loss_percent);
+  }
+  if (3 * link.emulated_delay >= get_lease_timers(config.settings.timers).hold_time) {
+    return fmt::format("emulated_delay_us is {}, but a handshake takes three delays and ends after {} ms",
+                       link.emulated_delay.count(),
+                       get_lease_timers(config.settings.timers).hold_time / std::chrono::milliseconds(1));
   }
   return std::nullopt;
 }

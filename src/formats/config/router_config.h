@@ -20,6 +20,7 @@ struct LinkConfig {
   std::optional<Mbps> load_mbps;
   Duration emulated_delay{};
   std::optional<EmulationState> emulated_state;
+  std::optional<double> emulated_loss_percent;
 
   bool operator==(const LinkConfig&) const = default;
 };

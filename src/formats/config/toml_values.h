@@ -64,6 +64,11 @@ DecodeResult decode_value(const toml::node& node, Value& value) {
   return {};
 }
 
+inline DecodeResult decode_value(const toml::node& node, double& value) {
+  value = node.value_or(-1.0);
+  return node.is_number() && value >= 0 ? DecodeResult() : make_mismatch("a non-negative number", node);
+}
+
 template <Enumeration Value>
 DecodeResult decode_value(const toml::node& node, Value& value) {
   const std::optional<Value> parsed = parse_enum<Value>(node.value_or(std::string_view()));
@@ -113,6 +118,10 @@ inline bool encode_value(bool value) {
 }
 
 inline std::string encode_value(const std::string& value) {
+  return value;
+}
+
+inline double encode_value(double value) {
   return value;
 }
 

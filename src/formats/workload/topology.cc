@@ -121,6 +121,12 @@ std::string format_link(const TopologyLink& link) {
   nlohmann::ordered_json object{{"name", link.name}, {"a", link.a}, {"b", link.b}};
   object.update(encode_direction(get_link_direction(link, link.a)));
   object["srlgs"] = link.srlgs;
+  if (link.timers.keepalive_interval_ms) {
+    object["keepalive_interval_ms"] = *link.timers.keepalive_interval_ms;
+  }
+  if (link.timers.hold_time_ms) {
+    object["hold_time_ms"] = *link.timers.hold_time_ms;
+  }
   if (link.b_to_a) {
     object["b_to_a"] = encode_direction(*link.b_to_a);
   }
@@ -147,6 +153,8 @@ void visit_fields(auto& fields, TopologyLink& link) {
   fields.add("capacity_mbps", forward.capacity_mbps.emplace());
   visit_optional_direction_fields(fields, forward);
   add_nullable_field(fields, "srlgs", link.srlgs);
+  fields.add_optional("keepalive_interval_ms", link.timers.keepalive_interval_ms);
+  fields.add_optional("hold_time_ms", link.timers.hold_time_ms);
   DirectionFields reverse;
   add_nullable_field(fields, "b_to_a", reverse);
   fields.refuse_unknown_fields();
@@ -187,7 +195,8 @@ LinkSettings make_link_settings(const TopologyLink& link, const std::string& rou
           .metric = direction.metric,
           .delay = direction.delay,
           .srlgs = link.srlgs,
-          .admin_groups = std::move(direction.admin_groups)};
+          .admin_groups = std::move(direction.admin_groups),
+          .timers = link.timers};
 }
 
 ErrorMessage find_position_error(const TopologyRouter& router) {

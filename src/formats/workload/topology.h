@@ -44,6 +44,7 @@ struct TopologyLink {
   std::vector<std::string> srlgs;
   std::vector<std::string> admin_groups;
   std::optional<LinkDirection> b_to_a;  // Set only if the directions differ.
+  LinkTimers timers;
 
   bool operator==(const TopologyLink&) const = default;
 };

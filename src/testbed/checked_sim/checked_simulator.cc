@@ -99,8 +99,11 @@ void CheckedSimulator::jump_wall_clock(const std::string& router, Duration amoun
 }
 
 void CheckedSimulator::set_link_conditions(const std::string& link, const LinkConditions& conditions) {
-  trace_.write_note(fmt::format("link {} has a queue of {} us, and a rate of {} kbit/s", link,
-                                conditions.queueing_delay.count(), conditions.rate_kbps));
+  trace_.write_note(
+      fmt::format("link {} has a queue of {} us and a rate of {} kbit/s, and loses {} of its datagrams, "
+                  "which are up to {} us late",
+                  link, conditions.queueing_delay.count(), conditions.rate_kbps, conditions.datagram_loss,
+                  conditions.datagram_jitter.count()));
   simulator_.set_link_conditions(link, conditions);
   update_exemptions().record_link_impairment(link, conditions.queueing_delay, conditions.rate_kbps > 0);
 }

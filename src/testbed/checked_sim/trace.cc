@@ -119,8 +119,10 @@ void Trace::write_frames(const std::string& router, const Output& output) const 
   }
   for (const LinkFrame& frame : output.link_frames) {
     write_line(router,
-               fmt::format("{} {} {}", frame.priority == FramePriority::kKeepalive ? "keepalive" : "frame",
-                           get_link_name(frame.link), absl::BytesToHexString(frame.bytes)));
+               fmt::format("frame {} {}", get_link_name(frame.link), absl::BytesToHexString(frame.bytes)));
+  }
+  for (const auto& [link, bytes] : output.link_datagrams) {
+    write_line(router, fmt::format("datagram {} {}", get_link_name(link), absl::BytesToHexString(bytes)));
   }
   for (const SessionFrame& frame : output.session_frames) {
     write_line(router, fmt::format("session {}>{} {}", frame.session.owner, frame.session.replica,

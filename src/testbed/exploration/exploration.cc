@@ -75,6 +75,7 @@ class Exploration {
         [this] { faults_.cascade_silent_failures(); },
         [this] { faults_.queue_along_path(); },
         [this] { faults_.slow_link(); },
+        [this] { faults_.disturb_datagrams(); },
         [this] { faults_.set_load(); },
         [this] { faults_.kill_router(); },
         [this] { faults_.kill_many_routers(); },

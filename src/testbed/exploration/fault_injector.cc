@@ -128,6 +128,19 @@ void FaultInjector::slow_link() {
   }
 }
 
+void FaultInjector::disturb_datagrams() {
+  const LinkConditions conditions{.datagram_loss = random_.draw_element(std::array{0.0, 0.02, 0.3, 1.0}),
+                                  .datagram_duplication = random_.draw_element(std::array{0.0, 0.5}),
+                                  .datagram_jitter = random_.draw_log_duration(1us, 1s),
+                                  .stream_jitter = random_.draw_log_duration(1us, 5ms)};
+  const Duration duration = random_.draw_duration(1s, 20s);
+  for (const TopologyLink& link : network_.get_topology().links) {
+    if (random_.draw_chance(0.5)) {
+      begin_impairment(link.name, conditions, duration);
+    }
+  }
+}
+
 void FaultInjector::set_load() {
   const TopologyLink link = random_.draw_element(network_.get_topology().links);
   const std::string& from = random_.draw_chance(0.5) ? link.a : link.b;

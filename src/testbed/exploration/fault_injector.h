@@ -31,6 +31,8 @@ class FaultInjector {
   void cascade_silent_failures();
   void queue_along_path();
   void slow_link();
+  // No checker excuses anything for this fault.
+  void disturb_datagrams();
   void set_load();
   void kill_router();
   void kill_many_routers();

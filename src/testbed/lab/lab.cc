@@ -13,8 +13,8 @@ namespace pomona {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestorationPolicy, feedback, detours, plans)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RouterSettings, flooding, restoration)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LabSettings, local_host, has_link_delay, has_switches,
-                                                router_defaults, is_changing, joining_routers,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LabSettings, local_host, has_link_delay, loss_percent,
+                                                has_switches, router_defaults, is_changing, joining_routers,
                                                 starting_routers)
 
 void require_lab(const LabDirectory& directory) {
@@ -102,6 +102,9 @@ RouterConfigs make_local_configs(const Lab& lab) {
     config.is_emulation_enabled = true;
     for (const LinkSettings& link : config.settings.links) {
       config.links.at(link.name).emulated_delay = lab.settings.has_link_delay ? link.delay : Duration{};
+      if (lab.settings.loss_percent > 0) {
+        config.links.at(link.name).emulated_loss_percent = lab.settings.loss_percent;
+      }
     }
     if (const auto error = find_config_error(config)) {
       throw LabInputError(fmt::format("router {}: {}", name, *error));

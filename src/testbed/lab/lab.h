@@ -11,6 +11,7 @@ namespace pomona {
 struct LabSettings {
   std::string local_host;  // This machine's name in the plan.
   bool has_link_delay = true;
+  double loss_percent = 0;
   bool has_switches = false;                  // See lab_switch.h.
   RouterSettings router_defaults;             // Only the policies are saved. The timers follow the plan.
   bool is_changing = false;                   // A `lab apply` has started, and has not finished.

@@ -14,8 +14,9 @@ constexpr Duration kRetryInterval = 250ms;
 // TCP keepalive, which only replica sessions use: the times of the probes, the last of which is the timeout.
 constexpr std::array<Duration, 4> kKeepaliveProbeTimes{5s, 7s, 9s, 11s};
 constexpr Duration kHandshakeCpuTime{600};
-constexpr std::int64_t kHeaderBytes = 78;    // Of IPv4, TCP with timestamps, TLS and the framing.
-constexpr int kHandshakeTraversalCount = 4;  // One round trip each for TCP and TLS 1.3.
+constexpr std::int64_t kHeaderBytes = 78;          // Of IPv4, TCP with timestamps, TLS and the framing.
+constexpr std::int64_t kDatagramHeaderBytes = 68;  // Of IPv4, UDP and the envelope.
+constexpr int kHandshakeTraversalCount = 4;        // One round trip each for TCP and TLS 1.3.
 
 }  // namespace
 
@@ -43,6 +44,51 @@ void Channel::send_frame(const SimulatedHost& host, std::string bytes) {
   }
 }
 
+void Channel::send_datagram(const SimulatedHost& host, const std::string& bytes) {
+  POMONA_CHECK(bytes.size() <= kMaxLinkDatagramBytes, "router {} sent a datagram of {} bytes",
+               host.get_settings().name, bytes.size());
+  const std::size_t end_index = get_end_index(host);
+  const Connection& connection = ends_[end_index].connection;
+  if (!connection) {
+    return;
+  }
+  Direction& direction = (*connection)[end_index];
+  const TimePoint send_time = ends_[end_index].host->charge_sent_frame();
+  if (!direction.line.is_passing()) {
+    direction.line.drop_segments_after(send_time);
+    return;
+  }
+  const TimePoint time =
+      enqueue_packet(direction, end_index, send_time, kDatagramHeaderBytes + std::ssize(bytes)) +
+      delays_.at(end_index);
+  Random& random = environment_.random;
+  const auto is_drawn = [&random](double probability) {
+    return probability > 0 && random.draw_chance(probability);
+  };
+  if (is_partitioned_ || loss_.draw_loss() || is_drawn(conditions_.datagram_loss)) {
+    return;
+  }
+  const auto shared_bytes = std::make_shared<const std::string>(bytes);
+  for (int count = is_drawn(conditions_.datagram_duplication) ? 2 : 1; count > 0; --count) {
+    const Duration max_jitter = conditions_.datagram_jitter;
+    const TimePoint arrival =
+        time + (max_jitter > Duration{} ? random.draw_duration({}, max_jitter) : Duration{});
+    direction.last_datagram_arrival = std::max(direction.last_datagram_arrival, arrival);
+    environment_.scheduler.schedule_at(arrival, [this, connection, end_index, shared_bytes] {
+      if (!(*connection)[end_index].line.has_dropped() &&
+          ends_[1 - end_index].emulation_state != EmulationState::kSignal) {
+        post_datagram(connection, 1 - end_index, shared_bytes);
+      }
+    });
+  }
+}
+
+void Channel::set_conditions(const LinkConditions& conditions) {
+  conditions_ = conditions;
+  loss_ = conditions.packet_loss > 0 ? PacketLoss(conditions.packet_loss, environment_.random.draw_bits())
+                                     : PacketLoss();
+}
+
 void Channel::close_connection(const SimulatedHost& host) {
   const std::size_t end_index = get_end_index(host);
   if (ends_[end_index].connection) {
@@ -54,7 +100,11 @@ void Channel::set_emulation_state(const SimulatedHost& host, EmulationState stat
   const std::size_t end_index = get_end_index(host);
   ends_[end_index].emulation_state = state;
   for (const Connection& connection : list_connections()) {
-    (*connection)[end_index].line.set_state(state);
+    Direction& direction = (*connection)[end_index];
+    direction.line.set_state(state);
+    if (state != EmulationState::kUp && direction.last_datagram_arrival > environment_.scheduler.get_time()) {
+      direction.line.drop_segments_after(TimePoint::min());
+    }
     if (state == EmulationState::kSignal) {
       post_closed(connection, end_index, "loss of signal");
     }
@@ -203,6 +253,22 @@ void Channel::post_frame(const Connection& connection, std::size_t end_index, st
   ends_[end_index].host->post_input(source_, deliver, preview);
 }
 
+void Channel::post_datagram(const Connection& connection, std::size_t end_index,
+                            const std::shared_ptr<const std::string>& bytes) {
+  const auto preview = [this, connection, end_index, bytes](Router& router, Instant now) {
+    if (ends_[end_index].connection == connection) {
+      router.preview_link_frame(now, std::get<LinkId>(identity_), *bytes);
+    }
+  };
+  const auto deliver = [this, connection, end_index, bytes](Router& router) {
+    ends_[end_index].host->charge_received_frame(bytes->size());
+    if (ends_[end_index].connection == connection) {
+      router.handle_link_datagram(std::get<LinkId>(identity_), *bytes);
+    }
+  };
+  ends_[end_index].host->post_input(source_ + 1, deliver, preview);
+}
+
 void Channel::post_closed(const Connection& connection, std::size_t end_index, std::string_view cause) {
   ends_[end_index].host->post_input(source_, [this, connection, end_index, cause](Router& router) {
     if (ends_[end_index].connection == connection) {
@@ -252,26 +318,37 @@ void Channel::schedule_keepalive_probes(const Connection& connection, std::size_
   }
 }
 
-void Channel::send_segment(const Connection& connection, std::size_t sender_index, TimePoint time,
-                           std::optional<std::string> bytes) {
-  Direction& direction = (*connection)[sender_index];
+TimePoint Channel::enqueue_packet(Direction& direction, std::size_t sender_index, TimePoint time,
+                                  std::int64_t byte_count) {
   if (conditions_.rate_kbps > 0) {
-    const std::int64_t bit_count = 8 * (kHeaderBytes + (bytes ? std::ssize(*bytes) : 0));
     TimePoint& idle_time =
         conditions_.bottleneck ? conditions_.bottleneck->at(sender_index) : direction.serialized_until;
     const Duration burst_time = Duration(1ms) * 8 * conditions_.burst_bytes / conditions_.rate_kbps;
-    idle_time = std::max(idle_time, time - burst_time) + Duration(1ms) * bit_count / conditions_.rate_kbps;
+    idle_time =
+        std::max(idle_time, time - burst_time) + Duration(1ms) * 8 * byte_count / conditions_.rate_kbps;
     time = std::max(time, idle_time);
   }
   direction.queued_until = std::max(direction.queued_until, time + conditions_.queueing_delay);
-  if (bytes) {
-    direction.line.push_bytes(direction.queued_until, std::move(*bytes));
-  } else {
-    direction.line.push_close(direction.queued_until);
+  return direction.queued_until;
+}
+
+void Channel::send_segment(const Connection& connection, std::size_t sender_index, TimePoint time,
+                           std::optional<std::string> bytes) {
+  Direction& direction = (*connection)[sender_index];
+  const std::size_t size = bytes ? bytes->size() : 0;
+  time = enqueue_packet(direction, sender_index, time, kHeaderBytes + static_cast<std::int64_t>(size)) +
+         loss_.draw_retransmission_delay(size, delays_[kInitiator] + delays_[kAcceptor]);
+  if (conditions_.stream_jitter > Duration{}) {
+    time += environment_.random.draw_duration({}, conditions_.stream_jitter);
   }
-  environment_.scheduler.schedule_at(
-      direction.queued_until + delays_.at(sender_index),
-      [this, connection, sender_index] { deliver_segments(connection, sender_index); });
+  if (bytes) {
+    direction.line.push_bytes(time, std::move(*bytes));
+  } else {
+    direction.line.push_close(time);
+  }
+  environment_.scheduler.schedule_at(time + delays_.at(sender_index), [this, connection, sender_index] {
+    deliver_segments(connection, sender_index);
+  });
 }
 
 void Channel::deliver_segments(const Connection& connection, std::size_t sender_index) {

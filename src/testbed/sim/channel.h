@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "emulation/delay_line.h"
+#include "emulation/packet_loss.h"
 #include "testbed/sim/host.h"
 
 namespace pomona {
@@ -21,6 +22,13 @@ struct LinkConditions {
   std::int64_t burst_bytes = 0;  // The size of a token bucket, which an idle link passes at once.
   // Links with the same one share `rate_kbps`.
   std::shared_ptr<Bottleneck> bottleneck;
+  double packet_loss = 0;  // A probability, for segments and datagrams.
+  // These apply only to datagrams. A firewall is a loss of 1.
+  double datagram_loss = 0;
+  double datagram_duplication = 0;
+  Duration datagram_jitter{};  // The most by which a datagram is late. It then passes no frame, but frames
+                               // pass it.
+  Duration stream_jitter{};    // The same for a frame, which datagrams pass.
 };
 
 class Channel {
@@ -33,6 +41,7 @@ class Channel {
 
   // `host` is the end that acts: the initiator or the acceptor.
   void send_frame(const SimulatedHost& host, std::string bytes);
+  void send_datagram(const SimulatedHost& host, const std::string& bytes);
   void close_connection(const SimulatedHost& host);
   void set_emulation_state(const SimulatedHost& host, EmulationState state);
   // An end that is not configured has no connection, and neither opens nor accepts one.
@@ -40,7 +49,7 @@ class Channel {
   void handle_host_killed(const SimulatedHost& host, bool is_power_loss);
 
   // Applies to the frames that are sent from now on.
-  void set_conditions(const LinkConditions& conditions) { conditions_ = conditions; }
+  void set_conditions(const LinkConditions& conditions);
 
   // Delivers what a pause or a partition has held back, and lets the initiator connect.
   void resume_traffic();
@@ -63,6 +72,7 @@ class Channel {
     std::size_t unread_bytes = 0;
     TimePoint serialized_until;  // When its last segment has been transmitted at the link's rate,
     TimePoint queued_until;      // and when it has left the queue.
+    TimePoint last_datagram_arrival;
     bool is_writable = true;
     bool is_closed = false;
   };
@@ -81,10 +91,15 @@ class Channel {
   void finish_handshake();
   void post_connected(const Connection& connection, std::size_t end_index);
   void post_frame(const Connection& connection, std::size_t end_index, std::string bytes);
+  void post_datagram(const Connection& connection, std::size_t end_index,
+                     const std::shared_ptr<const std::string>& bytes);
   void post_closed(const Connection& connection, std::size_t end_index, std::string_view cause);
   void set_writable(const Connection& connection, std::size_t end_index, bool is_writable);
   void close_end(Connection connection, std::size_t end_index);
   void schedule_keepalive_probes(const Connection& connection, std::size_t lost_index);
+  // Returns when a packet that is sent at `time` leaves the link's queue.
+  TimePoint enqueue_packet(Direction& direction, std::size_t sender_index, TimePoint time,
+                           std::int64_t byte_count);
   // Without `bytes`, the segment is the close.
   void send_segment(const Connection& connection, std::size_t sender_index, TimePoint time,
                     std::optional<std::string> bytes);
@@ -96,6 +111,7 @@ class Channel {
   std::uint64_t source_;  // Identifies this channel's inputs at both hosts.
   Delays delays_;
   LinkConditions conditions_;
+  PacketLoss loss_;
   std::array<End, 2> ends_;
   bool is_partitioned_ = false;
   bool is_connecting_ = false;  // A handshake is scheduled, or its result waits in the initiator's inputs.

@@ -225,6 +225,9 @@ void Simulator::send_frames(const SimulatedHost& host, Output& output) {
   for (LinkFrame& frame : output.link_frames) {
     links_.at(frame.link)->send_frame(host, std::move(frame.bytes));
   }
+  for (const LinkFrame& datagram : output.link_datagrams) {
+    links_.at(datagram.link)->send_datagram(host, datagram.bytes);
+  }
   for (const LinkId link : output.link_closes) {
     links_.at(link)->close_connection(host);
   }

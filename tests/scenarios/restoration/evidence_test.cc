@@ -23,10 +23,12 @@ class EvidenceTest : public Scenario {
   void drop_ages_of(const std::string& router) {
     allow_violations("lost its path by unconfirmed");
     get_network().set_output_hook([router](const std::string& sender, Output& output) {
-      for (LinkFrame& link_frame : output.link_frames) {
-        if (wire::Frame frame; sender == router && frame.ParseFromString(link_frame.bytes)) {
-          frame.clear_lsp_ages();
-          link_frame.bytes = frame.SerializeAsString();
+      for (std::vector<LinkFrame>* frames : {&output.link_frames, &output.link_datagrams}) {
+        for (LinkFrame& link_frame : *frames) {
+          if (wire::Frame frame; sender == router && frame.ParseFromString(link_frame.bytes)) {
+            frame.clear_lsp_ages();
+            link_frame.bytes = frame.SerializeAsString();
+          }
         }
       }
     });

@@ -128,6 +128,37 @@ TEST_F(AdjacencyTest, GraceEndsIfThePeerRunsButReceivesNothing) {
   EXPECT_LT(near_end.get_expiry(), now);
 }
 
+TEST_F(AdjacencyTest, AgesOfADatagramWaitForTheSignalingThatWasSentBeforeIt) {
+  const auto deliver_datagram = [this](Adjacency& receiver, const std::vector<LinkFrame>& datagrams) {
+    wire::Frame frame;
+    EXPECT_TRUE(frame.ParseFromString(datagrams.back().bytes) && receiver.handle_datagram(frame, now));
+    return frame;
+  };
+  std::vector<LinkFrame> datagrams;
+  while (near_end.needs_frame(now) || far_end.needs_frame(now)) {
+    exchange_frames();
+  }
+  for (const auto& [sender, receiver] : {std::pair(&far_end, &near_end), std::pair(&near_end, &far_end)}) {
+    sender->handle_keepalive_tick();
+    exchange_frames();
+    sender->add_due_datagram(now, datagrams);
+    deliver_datagram(*receiver, datagrams);
+  }
+  wire::Frame signaling;
+  signaling.mutable_signaling()->add_resvs();
+  far_end.fill_frame(signaling, now);
+  far_end.finish_frame(signaling, now);
+  wire::Frame keepalive;
+  keepalive.add_lsp_ages(7);
+  far_end.fill_frame(keepalive, now);
+  ASSERT_TRUE(far_end.send_as_datagrams(keepalive, now, datagrams));
+
+  EXPECT_EQ(deliver_datagram(near_end, datagrams).lsp_ages_size(), 0);
+  EXPECT_THAT(near_end.take_early_ages(), testing::IsEmpty());
+  ASSERT_TRUE(near_end.handle_frame(signaling, now));
+  EXPECT_THAT(near_end.take_early_ages().at(0).ages, testing::ElementsAre(7));
+}
+
 TEST_F(AdjacencyTest, AcceptsOverlappingVersionRange) {
   EXPECT_EQ(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_max_version(kLaterVersion); }), "");
   EXPECT_EQ(near_end.get_protocol_version(), kMaxProtocolVersion);

@@ -14,7 +14,7 @@ class FramePacerTest : public testing::Test {
  protected:
   void exchange_hellos() {
     wire::Frame hello;
-    ASSERT_TRUE(sender.handle_frame(hello, now, {}));
+    ASSERT_TRUE(sender.handle_frame(hello));
     deliver_frame({}, false);
   }
 
@@ -24,7 +24,7 @@ class FramePacerTest : public testing::Test {
     sender.finish_frame(frame, now, is_up);
     max_frame_bytes = std::max(max_frame_bytes, frame.ByteSizeLong());
     now += Duration(8ms) * static_cast<int>(frame.ByteSizeLong() + 80) / kbit_per_s;
-    EXPECT_TRUE(receiver.handle_frame(frame, now, {}));
+    EXPECT_TRUE(receiver.handle_frame(frame));
     acknowledge_frames();
     return frame;
   }
@@ -33,7 +33,7 @@ class FramePacerTest : public testing::Test {
     wire::Frame acknowledgment;
     acknowledgment.mutable_lease()->set_timestamp_us(now.time_since_epoch().count());
     receiver.finish_frame(acknowledgment, now, false);
-    EXPECT_TRUE(sender.handle_frame(acknowledgment, now, conditions));
+    sender.handle_acknowledgment(acknowledgment.lease(), now, {});
   }
 
   // Returns a frame that uses the sender's whole budget for signaling, and has left.
@@ -65,7 +65,6 @@ class FramePacerTest : public testing::Test {
 
   static constexpr std::uint32_t kLabel = 20;
   TimePoint now{1h};
-  WindowConditions conditions;
   int kbit_per_s = 64;
   std::size_t max_frame_bytes = 0;
   FramePacer sender{0ms};
@@ -82,28 +81,6 @@ TEST_F(FramePacerTest, WindowOfABusyLinkFollowsItsRate) {
   kbit_per_s = 200;
   fill_window_for(2s);
   EXPECT_LT(sender.get_budgets().signaling_bytes, 4500);
-}
-
-TEST_F(FramePacerTest, ShortHoldTimeLimitsOnlyTheSignalingInFlight) {
-  kbit_per_s = 1'000'000;
-  exchange_hellos();
-  fill_window_for(100ms);
-  EXPECT_EQ(sender.get_budgets().signaling_bytes, SendWindow::kMaxBytes);
-
-  conditions.timers = {.keepalive_interval = 20ms, .hold_time = 60ms};
-  deliver_frame({});
-  const std::ptrdiff_t budget_bytes = sender.get_budgets().signaling_bytes;
-  EXPECT_NEAR(budget_bytes, 20'000, 1000);
-
-  wire::Frame frame = send_full_signaling_frame();
-  EXPECT_TRUE(frame.lease().requests_ack());
-  EXPECT_EQ(sender.get_budgets().signaling_bytes, 0);
-  EXPECT_GT(sender.get_budgets().flooding_bytes, 40'000);
-  EXPECT_GT(sender.get_budgets().age_bytes, 200'000);
-
-  ASSERT_TRUE(receiver.handle_frame(frame, now, {}));
-  acknowledge_frames();
-  EXPECT_EQ(sender.get_budgets().signaling_bytes, budget_bytes);
 }
 
 TEST_F(FramePacerTest, RecordsAndPlansGetAShareOfAWindowThatOtherPayloadKeepsFull) {

@@ -72,6 +72,19 @@ TEST_F(EvidenceTableTest, AgeOfAReusedLabelConfirmsNothing) {
   EXPECT_THAT(table.take_changes(kStart + 1800ms), ElementsAre(FieldsAre(kLabel, false)));
 }
 
+TEST_F(EvidenceTableTest, LateDatagramConfirmsOnlyTheLabelsThatWereBoundBeforeIt) {
+  table.set_timing(kOutLink, {.echoed_at = kStart, .signaling_count = 5});
+  table.confirm_hop(kLabel + 1, kOutLink, kOutLabel + 1, 100, kDownstreamLimit);
+  const std::array ages{encode_age(kOutLabel, 1), encode_age(kOutLabel + 1, 1)};
+
+  table.handle_ages(kOutLink, ages, AgeOrigin{kStart + 1s, 4});
+  EXPECT_EQ(table.get_evidence_time(kLabel), kStart + 999ms);
+  EXPECT_EQ(table.get_evidence_time(kLabel + 1), kStart - 100ms);
+
+  table.handle_ages(kOutLink, ages, AgeOrigin{kStart + 1s, 5});
+  EXPECT_EQ(table.get_evidence_time(kLabel + 1), kStart + 999ms);
+}
+
 TEST_F(EvidenceTableTest, RemovingAHopKeepsTheNewOwnerOfItsOutgoingLabel) {
   table.confirm_hop(kLabel + 1, kOutLink, kOutLabel, 100, kDownstreamLimit);
   ASSERT_TRUE(table.start_watching(kLabel + 1, kStart));

@@ -29,13 +29,15 @@ struct TestHost {
       : settings{.name = std::move(name), .tls = make_tls({"key"}), .hold_time = 5s} {
     FileDescriptor listener = open_listener({host, 0}).value();
     getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length);
+    FileDescriptor datagram_socket = open_datagram_socket(listener).value();
     transport.emplace(
-        poller, std::move(listener), settings,
+        poller, std::move(listener), std::move(datagram_socket), settings,
         [this](std::string_view /*code*/, std::string_view message) { failures.emplace_back(message); });
   }
 
   void run_once() {
-    constexpr auto kPrefixes = std::to_array({"connected", "", "blocked", "writable", "closed: "});
+    constexpr auto kPrefixes =
+        std::to_array({"connected", "", "blocked", "writable", "datagram: ", "closed: "});
     poller.run_ready_handlers();
     for (const StreamEvent& event : transport->take_events()) {
       events.push_back(kPrefixes.at(static_cast<std::size_t>(event.kind)) + event.data);
@@ -49,6 +51,10 @@ struct TestHost {
     transport->flush_frames();
   }
 
+  void send_datagram(LinkId link, const std::string& bytes) {
+    transport->send_datagrams(std::array{LinkFrame{link, bytes}});
+  }
+
   TransportSettings settings;
   SocketAddress address;
   Poller poller;
@@ -60,7 +66,8 @@ struct TestHost {
 
 class TransportPair : public testing::Test {
  protected:
-  explicit TransportPair(const std::string& acceptor_host = "127.0.0.1") : b("b", acceptor_host) {
+  explicit TransportPair(const std::string& acceptor_host = "127.0.0.1")
+      : a("a", acceptor_host == "::1" ? "::1" : "127.0.0.1"), b("b", acceptor_host) {
     a.settings.links = {{.name = kLinkName, .neighbor = "b", .address = convert_to_endpoint(b.address)}};
     b.settings.links = {{.name = kLinkName, .neighbor = "a", .address = convert_to_endpoint(a.address)}};
   }
@@ -113,7 +120,18 @@ class TransportPair : public testing::Test {
     EXPECT_THAT(b.events, IsEmpty());
   }
 
-  TestHost a{"a", "127.0.0.1"};
+  // Returns the events of `receiver` up to a datagram that its peer sends now.
+  std::vector<std::string> read_until_datagram(TestHost& receiver) {
+    (&receiver == &a ? b : a).send_datagram(link, "last");
+    EXPECT_TRUE(run_until([&] {
+      receiver.transport->read_datagrams();
+      return std::ranges::count(receiver.events, "datagram: last") > 0;
+    }));
+    std::erase(receiver.events, "datagram: last");
+    return std::exchange(receiver.events, {});
+  }
+
+  TestHost a;
   TestHost b;
   LinkId link = make_link_id(kLinkName);
 };
@@ -297,7 +315,13 @@ class EmulatedLink : public TransportPair, public testing::WithParamInterface<co
   EmulatedLink() : TransportPair(GetParam()) {}
 };
 
-INSTANTIATE_TEST_SUITE_P(AcceptorAddress, EmulatedLink, testing::Values("127.0.0.1", "127.0.0.2"));
+std::vector<const char*> list_acceptor_hosts() {
+  std::vector<const char*> hosts{"127.0.0.1", "127.0.0.2", "::1"};
+  hosts.resize(open_listener({"::1", 0}) ? 3 : 2);  // A container may have no IPv6.
+  return hosts;
+}
+
+INSTANTIATE_TEST_SUITE_P(AcceptorAddress, EmulatedLink, testing::ValuesIn(list_acceptor_hosts()));
 
 TEST_P(EmulatedLink, DropsFramesInFlightOnlyInTheDirectionOfASilentEnd) {
   a.settings.links[0].emulated_delay = b.settings.links[0].emulated_delay = 300ms;
@@ -323,23 +347,113 @@ TEST_F(TransportPair, DeliversADelayedFrameWithoutItsSenderOnOneMachine) {
   EXPECT_THAT(b.events, ElementsAre("frame"));
 }
 
-TEST_F(TransportPair, KeepaliveOnOneMachineWakesNobodyAndKeepsItsArrivalTime) {
+TEST_F(TransportPair, DatagramOnOneMachineWakesNobodyAndKeepsItsArrivalTime) {
   connect_hosts();
-  a.transport->queue_frame(link, "keepalive", FramePriority::kKeepalive);
-  a.transport->flush_frames();
+  b.send_datagram(link, "to an unknown address");
+  a.send_datagram(link, "keepalive");
   const TimePoint send_time = read_monotonic_clock();
   run_for(20ms);
   EXPECT_THAT(b.events, IsEmpty());
-  b.transport->read_deferred_keepalives();
+  b.transport->read_datagrams();
   const std::vector<StreamEvent> events = b.transport->take_events();
   ASSERT_EQ(events.size(), 1);
   EXPECT_LE(events[0].arrival_time, send_time);
+  EXPECT_THAT(read_until_datagram(a), IsEmpty());
+}
 
-  a.transport->queue_frame(link, "keepalive", FramePriority::kKeepalive);
-  a.transport->flush_frames();
-  a.send_frame(link, "x");
+class RemoteLink : public TransportPair {
+ protected:
+  RemoteLink() : TransportPair("127.0.0.2") {}
+};
+
+TEST_F(RemoteLink, DatagramWakesItsReceiver) {
+  connect_hosts();
+  a.send_datagram(link, "keepalive");
+  run_until([&] { return !b.events.empty(); });
+  EXPECT_THAT(b.events, ElementsAre("datagram: keepalive"));
+}
+
+// The relay has the UDP port of b, which reads its datagrams from another one.
+TEST_F(RemoteLink, ReplayedOrForgedDatagramIsRejectedAndRedirectsNothing) {
+  FileDescriptor listener = open_listener({"127.0.0.2", 0}).value();
+  const FileDescriptor relay = open_datagram_socket(listener).value();
+  const FileDescriptor stranger = open_datagram_socket(open_listener({"127.0.0.1", 0}).value()).value();
+  FileDescriptor datagram_socket = open_datagram_socket(open_listener({"127.0.0.2", 0}).value()).value();
+  SocketAddress target;
+  getsockname(datagram_socket.get(), reinterpret_cast<sockaddr*>(&target.storage), &target.length);
+  getsockname(listener.get(), reinterpret_cast<sockaddr*>(&b.address.storage), &b.address.length);
+  a.settings.links[0].address = convert_to_endpoint(b.address);
+  b.transport.emplace(b.poller, std::move(listener), std::move(datagram_socket), b.settings,
+                      [](auto, auto) {});
+  connect_hosts();
+  const auto receive = [&](const FileDescriptor& socket, Duration timeout) {
+    std::string bytes(kMaxDatagramBytes, '\0');
+    ssize_t size = -1;
+    run_until([&] { return size >= 0 || (size = recv(socket.get(), bytes.data(), bytes.size(), 0)) >= 0; },
+              timeout);
+    return bytes.substr(0, std::max<ssize_t>(size, 0));
+  };
+  const auto send = [&](const FileDescriptor& socket, const std::string& bytes) {
+    sendto(socket.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<sockaddr*>(&target.storage),
+           target.length);
+  };
+  a.send_datagram(link, "first");
+  const std::string first = receive(relay, 20s);
+  a.send_datagram(link, "second");
+  const std::string second = receive(relay, 20s);
+
+  send(relay, second);
+  for (const std::string& bytes : {second, second + "x", std::string(), std::string(2000, 'x'), first}) {
+    send(stranger, bytes);
+  }
   run_until([&] { return b.events.size() == 2; });
-  EXPECT_THAT(b.events, ElementsAre("keepalive", "x"));
+  b.send_datagram(link, "reply");
+
+  EXPECT_THAT(b.events, ElementsAre("datagram: second", "datagram: first"));
+  EXPECT_EQ(b.transport->get_counters().datagrams_rejected, 4);
+  EXPECT_NE(receive(relay, 20s), "");
+  EXPECT_EQ(receive(stranger, 10ms), "");
+}
+
+TEST_P(EmulatedLink, DelaysDatagramsAndDropsThoseInFlightAtACut) {
+  a.settings.links[0].emulated_delay = 200ms;
+  connect_hosts();
+  const TimePoint start = read_monotonic_clock();
+  read_until_datagram(b);
+  EXPECT_GE(read_monotonic_clock() - start, 200ms);
+
+  a.send_datagram(link, "in flight");
+  a.transport->set_emulation_state(link, EmulationState::kSilent);
+  a.send_datagram(link, "after the cut");
+  run_for(250ms);
+  b.transport->read_datagrams();
+  EXPECT_THAT(read_until_datagram(a), IsEmpty());
+  EXPECT_THAT(b.events, IsEmpty());
+}
+
+TEST_P(EmulatedLink, LosesDatagramsAndRetransmitsFrames) {
+  a.settings.links[0].emulated_loss_probability = 1;
+  connect_hosts();
+  const TimePoint start = read_monotonic_clock();
+  a.send_datagram(link, "lost");
+  a.send_frame(link, "frame");
+  run_until([&] {
+    b.transport->read_datagrams();
+    return !b.events.empty();
+  });
+  EXPECT_THAT(b.events, ElementsAre("frame"));
+  EXPECT_GE(read_monotonic_clock() - start, 200ms);
+}
+
+TEST_P(EmulatedLink, DatagramOfAnEarlierConnectionIsRejected) {
+  connect_hosts();
+  b.is_stalled = true;
+  a.send_datagram(link, "old");
+  b.transport->close_stream(link);
+  b.is_stalled = false;
+  wait_until_connected();
+  EXPECT_THAT(read_until_datagram(b), IsEmpty());
+  EXPECT_EQ(b.transport->get_counters().datagrams_rejected, 1);
 }
 
 TEST(ClockTest, CountsTheTimeForWhichTheMachineWasSuspended) {

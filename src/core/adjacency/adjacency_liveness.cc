@@ -1,0 +1,242 @@
+// The part of Adjacency that decides when keepalives leave, and when their absence ends the adjacency.
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "core/adjacency/adjacency.h"
+
+namespace pomona {
+namespace {
+
+// The backlog of one long slice makes the next one longer. See journal/bugs/overload_collapses_network.md.
+constexpr int kTermPerRenewalAge = 4;
+// The peak of a renewal's age falls by 1 s in this many seconds.
+constexpr int kRenewalAgeDecayDivisor = 8;
+// TCP retransmits a segment three times within this, on a link of 150 ms.
+constexpr Duration kStreamTimeout = std::chrono::seconds(4);
+// Four times what a peer needs to handle a byte of signaling.
+constexpr Duration kPayloadByteTime{1};
+
+// Returns how long before the end of `timers.hold_time` a router polls its peer. A keepalive may wait unread
+// until the next tick, so an earlier poll would cost a wake-up. A later one would get no answer in time.
+Duration compute_poll_lead(const Timers& timers, Duration round_trip) {
+  const Duration interval = timers.keepalive_interval;
+  return std::min(std::max(timers.hold_time - interval * 9 / 4, round_trip + interval / 4),
+                  timers.hold_time - interval * 5 / 4);
+}
+
+}  // namespace
+
+tl::expected<void, std::string> Adjacency::handle_lease(const wire::Lease& message, TimePoint now,
+                                                        TimePoint arrival_time,
+                                                        std::ptrdiff_t network_link_count) {
+  Connection& connection = *connection_;
+  if (message.received_datagram_number() > connection.datagrams.get_sent_number()) {
+    return tl::unexpected(fmt::format("received_datagram_number is {}; the latest datagram sent is {}",
+                                      message.received_datagram_number(),
+                                      connection.datagrams.get_sent_number()));
+  }
+  const Timers timers = get_lease_timers(get_negotiated_timers());
+  const TimePoint old_expiry = connection.lease.get_expiry();
+  const bool is_newest = connection.lease.is_newest(message);
+  if (auto result = connection.lease.handle_message(message, arrival_time, timers); !result) {
+    return result;
+  }
+  record_renewal(old_expiry, now);
+  connection.pacer.handle_acknowledgment(message, arrival_time,
+                                         {get_window_timers(), network_link_count, grace_.base > Duration{}});
+  if (is_newest) {
+    restart_silence_timer(message, arrival_time);
+  }
+  if (is_newest && message.echo_timestamp_us() != 0) {
+    check_delivery(message, now, timers);
+    delay_monitor_.record_sample({.sent_at = connection.lease.get_echoed_time(message),
+                                  .round_trip = connection.lease.get_last_round_trip(),
+                                  .has_waited = message.is_backlogged() || is_backlogged(),
+                                  .may_be_slow = !connection.pacer.get_window().has_proven_high_rate()},
+                                 now);
+  }
+  connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers);
+  update_expiry();
+  connection.has_polled = connection.has_polled && connection.poll_time <= now;
+  return {};
+}
+
+// Compares what the peer had received with what had left by then.
+void Adjacency::check_delivery(const wire::Lease& message, TimePoint now, const Timers& timers) {
+  Connection& connection = *connection_;
+  const SendWindow& window = connection.pacer.get_window();
+  const TimePoint echoed_at = connection.lease.get_echoed_time(message);
+  const TimePoint peer_time =
+      echoed_at + Duration(std::min<std::uint64_t>(message.echo_delay_us(), (now - echoed_at).count()));
+  connection.is_outbound_broken = window.get_next_departure_time(echoed_at) < peer_time - timers.hold_time;
+  connection.is_stream_stalled =
+      window.get_stream_departure_time() < peer_time - kStreamTimeout - grace_.base;
+  const bool was_confirmed = connection.datagrams.is_confirmed();
+  connection.datagrams.handle_acknowledgment(message.received_datagram_number(), peer_time,
+                                             timers.keepalive_interval + grace_.base);
+  // The ages of the lost datagrams follow on the stream.
+  connection.is_keepalive_due |= was_confirmed && !connection.datagrams.is_confirmed();
+}
+
+void Adjacency::extend_lease(const wire::Lease& message, TimePoint now) {
+  apply_peer_timers(message);
+  const TimePoint old_expiry = connection_->lease.get_expiry();
+  connection_->lease.extend_term(message, now, get_lease_timers(get_negotiated_timers()));
+  record_renewal(old_expiry, now);
+  if (connection_->lease.is_newest(message)) {
+    restart_silence_timer(message, now);
+  }
+  update_expiry();
+}
+
+// Only a renewal changes the peak, so silence neither extends nor shortens a lease.
+void Adjacency::record_renewal(TimePoint old_expiry, TimePoint now) {
+  Connection& connection = *connection_;
+  if (const Duration extension = connection.lease.get_expiry() - old_expiry; extension > Duration{}) {
+    const Duration hold_time = get_lease_timers(get_negotiated_timers()).hold_time;
+    connection.peak_renewal_age = std::max(now - (old_expiry - hold_time),
+                                           connection.peak_renewal_age - extension / kRenewalAgeDecayDivisor);
+    connection.is_outbound_broken = false;
+    connection.renewal_grace = kTermPerRenewalAge * connection.peak_renewal_age - hold_time;
+  }
+}
+
+// After a lost datagram, the link may lose two more in a row.
+void Adjacency::restart_silence_timer(const wire::Lease& message, TimePoint arrival_time) {
+  const Timers timers = get_negotiated_timers();
+  Duration hold_time{};
+  if (message.hold_time_ms() != 0) {
+    hold_time = std::max<Duration>(std::chrono::milliseconds(message.hold_time_ms()), timers.hold_time);
+    hold_time +=
+        connection_->datagrams.has_recent_loss(arrival_time) ? 2 * timers.keepalive_interval : Duration{};
+  }
+  connection_->silence.record_arrival(arrival_time, hold_time);
+}
+
+void Adjacency::update_expiry() {
+  if (!connection_) {
+    return;
+  }
+  Connection& connection = *connection_;
+  const SendWindow& window = connection.pacer.get_window();
+  const bool uses_datagrams = connection.datagrams.get_received_number() > 0;
+  // A lease starts a round trip before its renewal arrives, and a poll needs that time back.
+  const Duration round_trip =
+      uses_datagrams ? std::min(window.get_base_round_trip(), kMaxHoldTime / 2) : Duration{};
+  const Duration grace = std::max(grace_.base, std::min(connection.renewal_grace, grace_.max_renewal_grace));
+  const Timers timers = get_negotiated_timers();
+  connection.expiry =
+      connection.lease.get_expiry() + (connection.is_outbound_broken ? Duration{} : grace + round_trip);
+  connection.poll_time = connection.expiry - compute_poll_lead(get_lease_timers(timers), round_trip);
+  if (connection.is_up && connection.silence.get_expiry() != kNever) {
+    // The peer handles the payload in flight before its next keepalive.
+    const TimePoint expiry =
+        connection.silence.get_expiry() + kPayloadByteTime * window.get_payload_flight_bytes();
+    connection.expiry = std::min(connection.expiry, expiry);
+    connection.poll_time = std::min(connection.poll_time, expiry - compute_poll_lead(timers, round_trip));
+  }
+  connection.expiry = connection.is_stream_stalled ? TimePoint::min() : connection.expiry;
+  connection.poll_time = uses_datagrams ? connection.poll_time : kNever;
+}
+
+std::string_view Adjacency::describe_expiry() const {
+  if (retained_) {
+    return "a restart timed out";
+  }
+  return connection_->is_stream_stalled ? "the peer acknowledges no frame of the stream"
+                                        : "the lease expired";
+}
+
+void Adjacency::handle_keepalive_tick(LeaseGrace grace, bool is_overloaded) {
+  grace_ = grace;
+  is_overloaded_ = is_overloaded;
+  if (connection_) {
+    connection_->is_keepalive_due = true;
+    connection_->is_tick_due = true;
+    update_expiry();
+  }
+}
+
+void Adjacency::raise_max_renewal_grace(Duration grace) {
+  if (grace > grace_.max_renewal_grace) {
+    grace_.max_renewal_grace = grace;
+    update_expiry();
+  }
+}
+
+void Adjacency::record_lag(TimePoint due_time, Duration grace) {
+  lag_grace_ = grace;
+  if (connection_ &&
+      connection_->silence.record_lag(due_time, grace, get_negotiated_timers().keepalive_interval)) {
+    update_expiry();
+  }
+}
+
+void Adjacency::request_keepalive() {
+  if (connection_) {
+    connection_->is_keepalive_due = true;
+  }
+}
+
+// Overdue evidence causes a tick every few milliseconds. On a slow link, those keepalives would queue until
+// the lease expires, so a full window admits only one for each keepalive_interval.
+TimePoint Adjacency::get_keepalive_time() const {
+  if (!connection_->is_keepalive_due) {
+    return connection_->heartbeat_time;
+  }
+  return connection_->pacer.get_window().get_free_age_bytes() > 0
+             ? TimePoint{}
+             : std::min(connection_->heartbeat_time, connection_->lease.get_last_send_time() +
+                                                         get_lease_timers(timers_).keepalive_interval);
+}
+
+Timers Adjacency::choose_announced_timers() const {
+  Timers timers = get_negotiated_timers();
+  if (const SendWindow& window = connection_->pacer.get_window(); window.is_fast()) {
+    timers.hold_time = std::max(timers.hold_time, timers.keepalive_interval + 2 * window.get_drain_time());
+  }
+  timers.keepalive_interval += lag_grace_ / 4;
+  timers.hold_time += lag_grace_;
+  return timers;
+}
+
+// The queue of a slow link must fit its hold time. A fast link announces its queue instead.
+Timers Adjacency::get_window_timers() const {
+  const Timers timers = get_negotiated_timers();
+  return connection_->pacer.get_window().is_fast() ? get_lease_timers(timers) : timers;
+}
+
+void Adjacency::fill_lease(wire::Lease& message, TimePoint now) {
+  Connection& connection = *connection_;
+  connection.lease.fill_message(message, now);
+  message.set_is_backlogged(is_backlogged());
+  message.set_received_datagram_number(connection.datagrams.get_received_number());
+  const Timers timers = choose_announced_timers();
+  if (connection.is_up && timers.hold_time < Timers{}.hold_time) {
+    message.set_hold_time_ms(
+        static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(timers.hold_time).count()));
+  }
+  // Other frames do not postpone a heartbeat, so that those of all links keep sharing their wake-up.
+  const Duration interval = timers.keepalive_interval;
+  if (std::exchange(connection.is_tick_due, false) || connection.heartbeat_time <= now + interval / 4) {
+    connection.heartbeat_time = kNever;
+    connection.datagram_need = std::max(connection.datagram_need, DatagramNeed::kKeepalive);
+  }
+  if (connection.is_up && interval < Timers{}.keepalive_interval) {
+    connection.heartbeat_time = std::min(connection.heartbeat_time, now + interval);
+  }
+}
+
+// Datagrams may have stopped although the stream works, or the reverse. So a poll takes both.
+bool Adjacency::take_poll(TimePoint now) {
+  if (get_poll_time() > now) {
+    return false;
+  }
+  connection_->has_polled = true;
+  connection_->datagram_need = DatagramNeed::kPoll;
+  connection_->datagrams.revoke_confirmation();
+  return true;
+}
+
+}  // namespace pomona

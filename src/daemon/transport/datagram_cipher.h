@@ -1,0 +1,105 @@
+// Protects the keepalive datagrams of one direction of one connection. docs/protocol/keepalives.md has the
+// format, and the reasons for the keys, the nonces and the replay window.
+#pragma once
+
+#include <openssl/evp.h>
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace pomona {
+
+// Fits the least MTU of IPv6, with room for a tunnel's headers.
+inline constexpr std::size_t kMaxDatagramBytes = 1200;
+
+// What the TLS exporter derives for one direction and epoch.
+struct DatagramSecrets {
+  std::array<unsigned char, 16> key{};
+  std::array<unsigned char, 12> iv{};
+  std::array<unsigned char, 8> connection_id{};  // Only that of epoch 0 is used.
+};
+
+using DatagramSecretSource = std::function<DatagramSecrets(std::uint64_t epoch)>;
+
+// Accepts each sequence number at most once (RFC 4303, section 3.4.3).
+class ReplayWindow {
+ public:
+  [[nodiscard]] bool is_fresh(std::uint64_t sequence) const;
+  // Requires is_fresh(sequence).
+  void record_sequence(std::uint64_t sequence);
+  [[nodiscard]] std::uint64_t get_highest_sequence() const { return highest_sequence_; }
+
+ private:
+  std::uint64_t highest_sequence_ = 0;
+  std::uint64_t seen_mask_ = 1;  // Bit n stands for `highest_sequence_` - n. No datagram has the number 0.
+};
+
+// AES-128-GCM with the key of one epoch.
+class EpochCipher {
+ public:
+  static constexpr std::size_t kHeaderBytes = 16;
+  static constexpr std::size_t kTagBytes = 16;
+
+  EpochCipher(const DatagramSecrets& secrets, bool is_sealing);
+
+  // Encrypts or decrypts `datagram` in place, between its header and its tag. Returns whether the tag is
+  // valid.
+  [[nodiscard]] bool transform_datagram(std::uint64_t sequence, std::span<unsigned char> datagram);
+
+ private:
+  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_;
+  decltype(DatagramSecrets::iv) iv_;
+  bool is_sealing_;
+};
+
+struct DatagramContent {
+  std::uint64_t due_time_us = 0;  // See Connection::admit_datagram.
+  std::string_view payload;
+};
+
+inline constexpr std::size_t kDatagramEnvelopeBytes =
+    EpochCipher::kHeaderBytes + sizeof(std::uint64_t) + EpochCipher::kTagBytes;
+// One key protects this many datagrams.
+inline constexpr std::uint64_t kDatagramsPerEpoch = std::uint64_t{1} << 23U;
+
+class DatagramSealer {
+ public:
+  // Only tests start with another `last_sequence`.
+  explicit DatagramSealer(DatagramSecretSource source, std::uint64_t last_sequence = 0);
+
+  // Appends one datagram to `output`.
+  void seal_datagram(const DatagramContent& content, std::string& output);
+
+ private:
+  std::uint64_t connection_id_;
+  std::uint64_t last_sequence_;
+  EpochCipher cipher_;
+  DatagramSecretSource source_;
+};
+
+class DatagramOpener {
+ public:
+  explicit DatagramOpener(DatagramSecretSource source);
+
+  // Returns nullopt for a datagram that is too short to be one.
+  static std::optional<std::uint64_t> read_connection_id(std::span<const unsigned char> datagram);
+  [[nodiscard]] std::uint64_t get_connection_id() const { return connection_id_; }
+  [[nodiscard]] std::uint64_t get_highest_sequence() const { return window_.get_highest_sequence(); }
+
+  // Decrypts `datagram` in place. Returns nullopt, and changes no state, unless it is authentic and fresh.
+  std::optional<DatagramContent> open_datagram(std::span<unsigned char> datagram);
+
+ private:
+  std::uint64_t connection_id_;
+  ReplayWindow window_;
+  EpochCipher cipher_;  // Of the epoch of the highest sequence number.
+  DatagramSecretSource source_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,202 @@
+#include "daemon/transport/datagram_links.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "daemon/transport/clock.h"
+
+namespace pomona {
+namespace {
+
+static_assert(kDatagramEnvelopeBytes + kMaxLinkDatagramBytes <= kMaxDatagramBytes);
+
+constexpr std::size_t kBatchSize = 24;
+// This bounds what a flood of datagrams adds to a slice. A full socket holds fewer.
+constexpr int kMaxBatchesPerRead = 64;
+// The keepalives of more links could overflow the socket between two ticks.
+constexpr std::size_t kMaxDeferredLinkCount = 32;
+
+}  // namespace
+
+DatagramLinks::DatagramLinks(const Connection::Environment& environment, FileDescriptor socket)
+    : environment_(environment),
+      socket_(std::move(socket)),
+      watch_(environment.poller, socket_.get(), [this](std::uint32_t /*events*/) { read_datagrams(); }) {}
+
+void DatagramLinks::add_connection(LinkId link, Connection& connection) {
+  const auto make_source = [&tls = connection.get_tls()](bool is_acceptor) {
+    return
+        [&tls, is_acceptor](std::uint64_t epoch) { return tls.export_datagram_secrets(is_acceptor, epoch); };
+  };
+  const bool is_dialed = connection.get_peer().is_dialed;
+  Address address;
+  if (const auto peer = is_dialed ? find_peer_address(connection.get_socket()) : std::nullopt) {
+    address.length = std::min<socklen_t>(peer->length, sizeof(address.storage));
+    std::memcpy(&address.storage, &peer->storage, address.length);
+  }
+  links_.push_back({.id = link,
+                    .connection = &connection,
+                    .address = address,
+                    .is_dialed = is_dialed,
+                    .sealer = DatagramSealer(make_source(!is_dialed)),
+                    .opener = DatagramOpener(make_source(is_dialed))});
+  update_watch();
+}
+
+void DatagramLinks::remove_connection(const Connection& connection) {
+  if (const auto link = std::ranges::find(links_, &connection, &Link::connection); link != links_.end()) {
+    const auto is_of_link = [id = link->id](const HeldDatagram& datagram) { return datagram.link == id; };
+    std::erase_if(outgoing_, is_of_link);
+    std::erase_if(incoming_, is_of_link);
+    links_.erase(link);
+    update_watch();
+  }
+}
+
+DatagramLinks::Link* DatagramLinks::find_link(LinkId id) {
+  const auto link = std::ranges::find(links_, id, &Link::id);
+  return link == links_.end() ? nullptr : &*link;
+}
+
+void DatagramLinks::update_watch() {
+  const bool is_deferred =
+      links_.size() <= kMaxDeferredLinkCount && std::ranges::all_of(links_, &Link::is_local);
+  watch_.set_events(is_deferred ? 0U : EPOLLIN);
+}
+
+void DatagramLinks::queue_datagram(LinkId link, std::string_view payload, TimePoint now) {
+  Link* entry = find_link(link);
+  if (entry == nullptr) {
+    return;
+  }
+  if (std::exchange(entry->is_local, entry->connection->is_local()) != entry->is_local) {
+    update_watch();
+  }
+  ++environment_.counters.frames_sent;
+  ++environment_.counters.datagrams_sent;
+  const TimePoint due_time = entry->address.length == 0 ? kNever : entry->connection->admit_datagram(now);
+  if (due_time == kNever) {
+    return;
+  }
+  if (entry->is_local) {
+    seal_datagram(*entry, {static_cast<std::uint64_t>(due_time.time_since_epoch().count()), payload});
+  } else {
+    outgoing_.push_back({link, due_time, std::string(payload)});
+  }
+}
+
+void DatagramLinks::seal_datagram(Link& link, const DatagramContent& content) {
+  link.sealer.seal_datagram(content, sealed_bytes_);
+  sealed_.push_back({link.address, kDatagramEnvelopeBytes + content.payload.size()});
+}
+
+void DatagramLinks::flush_datagrams(TimePoint now) {
+  for (const HeldDatagram& datagram : outgoing_) {
+    if (Link& link = *find_link(datagram.link); datagram.due_time <= now && link.connection->is_passing()) {
+      seal_datagram(link, {.payload = datagram.payload});
+    }
+  }
+  std::erase_if(outgoing_, [now](const HeldDatagram& datagram) { return datagram.due_time <= now; });
+  send_sealed_datagrams();
+}
+
+// A datagram that the kernel refuses is lost, like one that a firewall drops.
+void DatagramLinks::send_sealed_datagrams() {
+  char* bytes = sealed_bytes_.data();
+  for (std::span unsent(sealed_); !unsent.empty();) {
+    std::array<mmsghdr, kBatchSize> messages;
+    std::array<iovec, kBatchSize> buffers;
+    const std::size_t count = std::min(unsent.size(), kBatchSize);
+    for (std::size_t index = 0; index < count; ++index) {
+      auto& [address, size] = unsent[index];
+      buffers[index] = {std::exchange(bytes, bytes + size), size};
+      messages[index] = {{.msg_name = &address.storage,
+                          .msg_namelen = address.length,
+                          .msg_iov = &buffers[index],
+                          .msg_iovlen = 1}};
+      environment_.counters.bytes_sent += size;
+    }
+    for (std::size_t index = 0; index < count; ++environment_.counters.write_calls) {
+      index += std::max(sendmmsg(socket_.get(), &messages[index], count - index, 0), 1);
+    }
+    unsent = unsent.subspan(count);
+  }
+  sealed_.clear();
+  sealed_bytes_.clear();
+}
+
+TimePoint DatagramLinks::get_next_deadline() const {
+  return outgoing_.empty() ? kNever
+                           : std::ranges::min_element(outgoing_, {}, &HeldDatagram::due_time)->due_time;
+}
+
+void DatagramLinks::read_datagrams() {
+  if (!incoming_.empty()) {
+    const TimePoint now = read_monotonic_clock();
+    for (HeldDatagram& datagram : incoming_) {
+      if (datagram.due_time <= now) {
+        report_datagram(*find_link(datagram.link), std::move(datagram.payload), datagram.due_time);
+      }
+    }
+    std::erase_if(incoming_, [now](const HeldDatagram& datagram) { return datagram.due_time <= now; });
+  }
+  for (int count = 0; count < kMaxBatchesPerRead && read_batch();) {
+    ++count;
+  }
+}
+
+bool DatagramLinks::read_batch() {
+  std::array<std::array<unsigned char, kMaxDatagramBytes>, kBatchSize> datagrams;
+  std::array<Address, kBatchSize> sources;
+  std::array<iovec, kBatchSize> buffers;
+  std::array<mmsghdr, kBatchSize> messages;
+  for (std::size_t index = 0; index < kBatchSize; ++index) {
+    buffers[index] = {datagrams[index].data(), kMaxDatagramBytes};
+    messages[index] = {{.msg_name = &sources[index].storage,
+                        .msg_namelen = sizeof(Address::storage),
+                        .msg_iov = &buffers[index],
+                        .msg_iovlen = 1}};
+  }
+  const int count = recvmmsg(socket_.get(), messages.data(), kBatchSize, 0, nullptr);
+  ++environment_.counters.read_calls;
+  const TimePoint now = read_monotonic_clock();
+  for (int index = 0; index < count; ++index) {
+    sources[index].length = messages[index].msg_hdr.msg_namelen;
+    environment_.counters.bytes_received += messages[index].msg_len;
+    handle_datagram({datagrams[index].data(), messages[index].msg_len}, sources[index], now);
+  }
+  return count == kBatchSize;
+}
+
+void DatagramLinks::handle_datagram(std::span<unsigned char> datagram, const Address& source, TimePoint now) {
+  const auto link =
+      std::ranges::find_if(links_, [id = DatagramOpener::read_connection_id(datagram)](const Link& entry) {
+        return entry.opener.get_connection_id() == id;
+      });
+  const std::uint64_t old_sequence = link == links_.end() ? 0 : link->opener.get_highest_sequence();
+  const auto content = link == links_.end() ? std::nullopt : link->opener.open_datagram(datagram);
+  if (!content ||
+      std::cmp_greater(content->due_time_us, (now + kMaxMarkedDelay).time_since_epoch().count())) {
+    ++environment_.counters.datagrams_rejected;
+    return;
+  }
+  ++environment_.counters.frames_received;
+  if (!link->is_dialed && link->opener.get_highest_sequence() > old_sequence) {
+    link->address = source;
+  }
+  const TimePoint due_time = content->due_time_us == 0 ? now : TimePoint(Duration(content->due_time_us));
+  if (due_time <= now) {
+    report_datagram(*link, std::string(content->payload), due_time);
+  } else {
+    incoming_.push_back({link->id, due_time, std::string(content->payload)});
+  }
+}
+
+void DatagramLinks::report_datagram(const Link& link, std::string payload, TimePoint arrival_time) {
+  if (arrival_time <= link.connection->get_cut_time()) {
+    environment_.listener.handle_event(*link.connection, StreamEvent::Kind::kDatagram, std::move(payload),
+                                       arrival_time);
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,81 @@
+// Carries the keepalive datagrams of all links of a router on one UDP socket. Each belongs to an established
+// connection, whose keys, peer and emulation it uses. See docs/protocol/keepalives.md.
+//
+// While all links end on this machine, a datagram wakes nobody. It carries its arrival time, and the router
+// reads it before a lease or evidence may expire.
+#pragma once
+
+#include <netinet/in.h>
+
+#include "daemon/transport/connection.h"
+#include "daemon/transport/datagram_cipher.h"
+#include "daemon/transport/sockets.h"
+
+namespace pomona {
+
+class DatagramLinks {
+ public:
+  DatagramLinks(const Connection::Environment& environment, FileDescriptor socket);
+
+  // `connection` is established, and is removed before it is closed.
+  void add_connection(LinkId link, Connection& connection);
+  void remove_connection(const Connection& connection);
+
+  // Does nothing if `link` has no connection, or its peer's address is not known yet.
+  void queue_datagram(LinkId link, std::string_view payload, TimePoint now);
+  // Sends the queued datagrams that are due.
+  void flush_datagrams(TimePoint now);
+  // Reports the datagrams that have arrived.
+  void read_datagrams();
+  // When flush_datagrams next has a datagram to send, or kNever.
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  // An address of IPv4 or IPv6.
+  struct Address {
+    sockaddr_in6 storage{};
+    socklen_t length = 0;
+  };
+
+  struct Link {
+    LinkId id{};
+    Connection* connection = nullptr;
+    Address address;  // The acceptor learns it from the dialer's datagrams.
+    bool is_dialed = false;
+    bool is_local = false;  // As of the last datagram.
+    DatagramSealer sealer;
+    DatagramOpener opener;
+  };
+
+  // One that waits for the emulated delay.
+  struct HeldDatagram {
+    LinkId link{};
+    TimePoint due_time;
+    std::string payload;
+  };
+
+  struct SealedDatagram {
+    Address address;
+    std::size_t size = 0;
+  };
+
+  Link* find_link(LinkId id);
+  void seal_datagram(Link& link, const DatagramContent& content);
+  void send_sealed_datagrams();
+  // Returns whether the socket may hold more.
+  bool read_batch();
+  void handle_datagram(std::span<unsigned char> datagram, const Address& source, TimePoint now);
+  void report_datagram(const Link& link, std::string payload, TimePoint arrival_time);
+  void update_watch();
+
+  Connection::Environment environment_;
+  FileDescriptor socket_;
+  Poller::Watch watch_;
+  std::vector<Link> links_;
+  std::vector<HeldDatagram> outgoing_;  // To other machines.
+  std::vector<HeldDatagram> incoming_;  // From this machine.
+  std::vector<SealedDatagram> sealed_;
+  std::string sealed_bytes_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,183 @@
+// Keepalives over links that lose, duplicate, reorder or block datagrams, and the timers of each link.
+#include "core/wire/frame.pb.h"
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+constexpr LinkTimers kFastTimers{.keepalive_interval_ms = 20, .hold_time_ms = 60};
+
+class Keepalives : public Scenario {
+ protected:
+  struct Traffic {
+    std::size_t frame_count = 0;
+    std::size_t datagram_count = 0;
+  };
+
+  void remove_output_hook() {
+    get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
+  }
+
+  Traffic measure_traffic(Duration duration) {
+    Traffic traffic;
+    get_network().set_output_hook([&traffic](const std::string& /*router*/, Output& output) {
+      traffic.frame_count += output.link_frames.size();
+      traffic.datagram_count += output.link_datagrams.size();
+    });
+    run_for(duration);
+    remove_output_hook();
+    return traffic;
+  }
+
+  std::uint64_t get_loss_count() { return get_status("a").counters["adjacency_losses"]; }
+
+  Duration measure_detection(const std::string& link, CutMode mode = CutMode::kSilent) {
+    cut_link(link, mode);
+    Duration time{};
+    for (; get_link(link).is_up && time < 10s; time += 1ms) {
+      run_for(1ms);
+    }
+    return time;
+  }
+
+  void add_tunnels(int count) {
+    for (int index = 0; index < count; ++index) {
+      submit_put("a/t" + std::to_string(index), {.tail_end = "b", .bandwidth_mbps = 1});
+    }
+    run_for(3s);
+    ASSERT_EQ(get_status("a").up_tunnel_count, count);
+  }
+};
+
+TEST_F(Keepalives, IdleLinkCarriesOnlyDatagramsAndSplitsALongList) {
+  start_network({{"ab"}});
+  add_tunnels(900);
+  run_for(3s);
+
+  const Traffic traffic = measure_traffic(10s);
+
+  EXPECT_EQ(traffic.frame_count, 0);
+  EXPECT_GE(traffic.datagram_count, 50 * (4 + 1));
+  EXPECT_EQ(get_status("a").up_tunnel_count, 900);
+}
+
+TEST_F(Keepalives, LongLinkSurvivesOnePercentOfLossUnderRequests) {
+  start_network({{.name = "ab", .delay = 150ms}});
+  add_tunnels(1);
+  get_network().set_link_conditions("ab", {.packet_loss = 0.01});
+
+  for (int second = 0; second < 1800; ++second) {
+    submit_put("a/churn", {.tail_end = "b", .bandwidth_mbps = static_cast<Mbps>(1 + second % 2)});
+    run_for(1s);
+  }
+
+  EXPECT_EQ(get_loss_count(), 0);
+  EXPECT_EQ(get_down_count("a/t0"), 0);
+}
+
+struct FirewallCase {
+  Duration delay;
+  LinkTimers timers;
+};
+
+class Firewall : public Keepalives, public testing::WithParamInterface<FirewallCase> {};
+
+TEST_P(Firewall, MovesKeepalivesToTheStreamAndBack) {
+  start_network({{.name = "ab", .delay = GetParam().delay, .timers = GetParam().timers}});
+  add_tunnels(1);
+
+  for (int round = 0; round < 8; ++round) {
+    get_network().set_link_conditions("ab", {.datagram_loss = 1});
+    run_for(10s);
+    EXPECT_LE(measure_traffic(10s).datagram_count, 4);
+    get_network().set_link_conditions("ab", {});
+    run_for(12s + round * 29ms);
+    EXPECT_EQ(measure_traffic(1s).frame_count, 0);
+  }
+
+  EXPECT_EQ(get_loss_count(), 0);
+  EXPECT_EQ(get_down_count("a/t0"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, Firewall,
+                         testing::Values(FirewallCase{1ms}, FirewallCase{200ms},
+                                         FirewallCase{8ms, kFastTimers}));
+
+// The requests renew the leases, so only the missing acknowledgments reveal that the ages are lost.
+TEST_F(Keepalives, AgesReturnToTheStreamOfABusyLinkIfOneDirectionDropsDatagrams) {
+  start_network({{"ab"}});
+  add_tunnels(1);
+  get_network().set_output_hook([](const std::string& router, Output& output) {
+    output.link_datagrams.resize(router == "b" ? 0 : output.link_datagrams.size());
+  });
+
+  for (int step = 0; step < 100; ++step) {
+    submit_put("a/churn", {.tail_end = "b", .bandwidth_mbps = static_cast<Mbps>(1 + step % 2)});
+    run_for(53ms);
+  }
+
+  EXPECT_EQ(get_down_count("a/t0"), 0);
+}
+
+TEST_F(Keepalives, DatagramsDoNotKeepAnAdjacencyWhoseStreamHasStalled) {
+  allow_violations("the peer acknowledges no frame of the stream");
+  start_network({{"ab"}});
+  run_for(3s);
+  get_network().set_output_hook(
+      [](const std::string& /*router*/, Output& output) { output.link_frames.clear(); });
+  set_load("ab", 500);
+
+  run_for(3500ms);
+  EXPECT_EQ(get_loss_count(), 0);
+  run_for(2s);
+  EXPECT_EQ(get_loss_count(), 1);
+  remove_output_hook();
+}
+
+// The stream is up to 900 ms behind the datagrams, so most of them name signaling that has not arrived.
+TEST_F(Keepalives, AgesThatOvertakeSignalingCountAfterIt) {
+  start_network({{"ab"}});
+  add_tunnels(1);
+  get_network().set_link_conditions("ab", {.stream_jitter = 900ms});
+
+  for (int step = 0; step < 200; ++step) {
+    submit_put("a/churn" + std::to_string(step), {.tail_end = "b", .bandwidth_mbps = 1});
+    run_for(50ms);
+  }
+
+  EXPECT_EQ(get_down_count("a/t0"), 0);
+  get_network().set_link_conditions("ab", {});
+}
+
+TEST_F(Keepalives, EachLinkDetectsSilenceWithItsOwnTimers) {
+  const LinkTimers slow_timers{.keepalive_interval_ms = 200, .hold_time_ms = 800};
+  start_network({{.name = "ab", .timers = kFastTimers},
+                 {.name = "ac", .timers = slow_timers},
+                 {.name = "ad", .timers = kFastTimers}});
+  run_for(3s);
+
+  EXPECT_LE(measure_detection("ab"), 61ms);
+  EXPECT_GT(measure_detection("ac"), 590ms);
+  EXPECT_LE(measure_detection("ad", CutMode::kOneWay), 63ms);
+}
+
+TEST_F(Keepalives, LateRouterAnnouncesLongerTimersUntilItIsOnTimeAgain) {
+  start_network({{.name = "ab", .timers = kFastTimers}});
+  run_for(3s);
+  const std::size_t punctual_count = measure_traffic(200ms).datagram_count;
+
+  for (const Duration pause : {35ms, 200ms, 500ms}) {
+    apply_action(PauseRouterAction{"b"});
+    run_for(pause);
+    apply_action(ResumeRouterAction{"b"});
+    run_for(5ms);
+  }
+
+  EXPECT_LT(measure_traffic(200ms).datagram_count, punctual_count * 3 / 4);
+  EXPECT_EQ(get_loss_count(), 0);
+  run_for(3s);
+  EXPECT_LE(measure_detection("ab"), 61ms);
+}
+
+}  // namespace
+}  // namespace pomona
