@@ -19,7 +19,7 @@ with a planned capacity of 0.88, 0.75 and 0.55 times the load, and no CPU cost. 
 | Each refusal revealed another full link, yet the seventh started the backoff | Up to 250 ms of one restoration's 450 | Such a refusal does not count, up to 16 |
 | A detoured Path that failed later did not name the link that had caused the detour, so the next attempt repeated both | Three to four attempts | The head-end infers that link from the recorded route |
 | Feedback replaced a ledger report, and the second query had to wait for the interval between queries | 50 ms | A restoration asks again at once |
-| Requests that the cut had hit retried at once, and took the detours of saved tunnels | For good | They wait until 120 ms after the failure |
+| Requests that the cut had hit retried at once, and took the detours of saved tunnels | For good | They waited until 120 ms after the failure. The [repair window](repair-precedence.md), which holds every request, has replaced that rule |
 | A tunnel for which the plan had no capacity waited for records | 300 ms | It waits only until the planned Paths have passed |
 
 A request that is behind a cut of full links needs no record: the owners of that cut answer for every path. Under `max_hops` or `max_delay_us`, the full links may form no cut,

@@ -177,7 +177,6 @@ struct Setup : SetupGoal {
   bool has_truncated_search = false;    // Of that selection, whose failure then proves nothing.
   bool has_tried_suggestion = false;
   bool has_timed_out = false;
-  bool has_yielded_to_restorations = false;
   std::vector<EdgeIndex> full_edges;         // All that have ever refused an attempt for their bandwidth.
   std::vector<EdgeIndex> unconfirmed_edges;  // Those of the latest ledger queries.
   std::uint32_t refusal_confirmation_count = 0;

@@ -14,8 +14,6 @@ constexpr Duration kQuerySharingTime = milliseconds(100);
 constexpr std::uint32_t kMaxRefusalConfirmations = 3;
 // A refusal that reveals a full link is no reason to back off, up to this many.
 constexpr std::uint32_t kMaxRevealingRefusals = 16;
-// Most restorations that find a path have found it this long after the failure.
-constexpr Duration kRestorationPrecedence = milliseconds(120);
 // By then, and after kContentionRoundTrips across the network, concurrent setups and deletions have released
 // what they hold only briefly.
 constexpr Duration kMinContentionTime = milliseconds(150);
@@ -189,12 +187,6 @@ bool SetupEngine::delay_search(Setup& setup, SearchCursor cursor) {
     queue_.set_state(setup, setup_state::AwaitingMove{}, end);
   } else if (std::ranges::any_of(setup.displacements, is_running)) {
     queue_.set_state(setup, setup_state::AwaitingPartner{});
-  } else if (const TimePoint end_of_precedence = ted_.get_last_failure_time() + kRestorationPrecedence;
-             setup.is_request() && setup.round.failure_count > 0 && get_now() < end_of_precedence &&
-             !std::exchange(setup.has_yielded_to_restorations, true)) {
-    // A request that has met the failure or a full link competes with the saved tunnels of all head-ends.
-    queue_.mark_blocked(setup);
-    queue_.set_state(setup, setup_state::HoldDown{}, end_of_precedence);
   } else if (const auto hold_end =
                  cursor.stage == SearchStage::kUnreserved ? hold_down_.hold_search(setup) : std::nullopt) {
     queue_.mark_blocked(setup);

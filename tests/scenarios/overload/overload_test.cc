@@ -399,7 +399,9 @@ TEST_F(OverloadTest, RequestThatTimesOutOnLateRoutersLeavesItsVictimUp) {
     }
   }
   const std::size_t down_count = get_down_count("a/victim");  // The pauses may have made it unconfirmed.
-  const TunnelSpec spec{.tail_end = "i", .bandwidth_mbps = 80, .priority = 3};
+  // With explicit hops, the request first waits for bandwidth records, which leaves too little time.
+  const TunnelSpec spec{
+      .tail_end = "i", .bandwidth_mbps = 80, .priority = 3, .constraints = {.explicit_hops = {{"b"}}}};
   // The resumption makes the head-end read the request without a batching delay.
   apply_action(PauseRouterAction{"a"});
   const PendingReply reply = submit_put("a/t", spec);
