@@ -18,10 +18,31 @@ constexpr std::size_t kMaxDeferredLinkCount = 32;
 
 }  // namespace
 
+DatagramLinks::Socket::Socket(DatagramLinks& owner, FileDescriptor socket)
+    : descriptor(std::move(socket)),
+      watch(owner.environment_.poller, descriptor.get(),
+            [&owner](std::uint32_t /*events*/) { owner.read_datagrams(); }),
+      host(convert_to_endpoint(find_own_address(descriptor).value()).host) {}
+
 DatagramLinks::DatagramLinks(const Connection::Environment& environment, FileDescriptor socket)
-    : environment_(environment),
-      socket_(std::move(socket)),
-      watch_(environment.poller, socket_.get(), [this](std::uint32_t /*events*/) { read_datagrams(); }) {}
+    : environment_(environment) {
+  sockets_.emplace_back(*this, std::move(socket));
+}
+
+// The listener's address may have no route to the peer. The datagrams then leave from that of the connection.
+DatagramLinks::Socket& DatagramLinks::choose_dialer_socket(const Connection& connection) {
+  const SocketAddress own_address = find_own_address(connection.get_socket()).value();
+  const std::string host = convert_to_endpoint(own_address).host;
+  const auto match = std::ranges::find_if(sockets_, [&](const Socket& socket) {
+    return socket.host == host || socket.host == "::" ||
+           (socket.host == "0.0.0.0" && own_address.storage.ss_family == AF_INET);
+  });
+  if (match != sockets_.end()) {
+    return *match;
+  }
+  auto socket = open_datagram_socket(parse_numeric_address({host, 0}).value_or(own_address));
+  return socket ? sockets_.emplace_back(*this, std::move(*socket)) : sockets_.front();
+}
 
 void DatagramLinks::add_connection(LinkId link, Connection& connection) {
   const auto make_source = [&tls = connection.get_tls()](bool is_acceptor) {
@@ -36,6 +57,7 @@ void DatagramLinks::add_connection(LinkId link, Connection& connection) {
   }
   links_.push_back({.id = link,
                     .connection = &connection,
+                    .socket = is_dialed ? &choose_dialer_socket(connection) : &sockets_.front(),
                     .address = address,
                     .is_dialed = is_dialed,
                     .sealer = DatagramSealer(make_source(!is_dialed)),
@@ -61,7 +83,9 @@ DatagramLinks::Link* DatagramLinks::find_link(LinkId id) {
 void DatagramLinks::update_watch() {
   const bool is_deferred =
       links_.size() <= kMaxDeferredLinkCount && std::ranges::all_of(links_, &Link::is_local);
-  watch_.set_events(is_deferred ? 0U : EPOLLIN);
+  for (Socket& socket : sockets_) {
+    socket.watch.set_events(is_deferred ? 0U : EPOLLIN);
+  }
 }
 
 void DatagramLinks::queue_datagram(LinkId link, std::string_view payload, TimePoint now) {
@@ -87,7 +111,8 @@ void DatagramLinks::queue_datagram(LinkId link, std::string_view payload, TimePo
 
 void DatagramLinks::seal_datagram(Link& link, const DatagramContent& content) {
   link.sealer.seal_datagram(content, sealed_bytes_);
-  sealed_.push_back({link.address, kDatagramEnvelopeBytes + content.payload.size()});
+  sealed_.push_back(
+      {link.socket->descriptor.get(), link.address, kDatagramEnvelopeBytes + content.payload.size()});
 }
 
 void DatagramLinks::flush_datagrams(TimePoint now) {
@@ -106,9 +131,12 @@ void DatagramLinks::send_sealed_datagrams() {
   for (std::span unsent(sealed_); !unsent.empty();) {
     std::array<mmsghdr, kBatchSize> messages;
     std::array<iovec, kBatchSize> buffers;
-    const std::size_t count = std::min(unsent.size(), kBatchSize);
+    const int socket = unsent.front().descriptor;
+    const auto other =
+        std::ranges::find_if(unsent, [=](const auto& next) { return next.descriptor != socket; });
+    const std::size_t count = std::min<std::size_t>(other - unsent.begin(), kBatchSize);
     for (std::size_t index = 0; index < count; ++index) {
-      auto& [address, size] = unsent[index];
+      auto& [descriptor, address, size] = unsent[index];
       buffers[index] = {std::exchange(bytes, bytes + size), size};
       messages[index] = {{.msg_name = &address.storage,
                           .msg_namelen = address.length,
@@ -117,7 +145,7 @@ void DatagramLinks::send_sealed_datagrams() {
       environment_.counters.bytes_sent += size;
     }
     for (std::size_t index = 0; index < count; ++environment_.counters.write_calls) {
-      index += std::max(sendmmsg(socket_.get(), &messages[index], count - index, 0), 1);
+      index += std::max(sendmmsg(socket, &messages[index], count - index, 0), 1);
     }
     unsent = unsent.subspan(count);
   }
@@ -140,12 +168,14 @@ void DatagramLinks::read_datagrams() {
     }
     std::erase_if(incoming_, [now](const HeldDatagram& datagram) { return datagram.due_time <= now; });
   }
-  for (int count = 0; count < kMaxBatchesPerRead && read_batch();) {
-    ++count;
+  for (const Socket& socket : sockets_) {
+    for (int count = 0; count < kMaxBatchesPerRead && read_batch(socket);) {
+      ++count;
+    }
   }
 }
 
-bool DatagramLinks::read_batch() {
+bool DatagramLinks::read_batch(const Socket& socket) {
   std::array<std::array<unsigned char, kMaxDatagramBytes>, kBatchSize> datagrams;
   std::array<Address, kBatchSize> sources;
   std::array<iovec, kBatchSize> buffers;
@@ -157,7 +187,7 @@ bool DatagramLinks::read_batch() {
                         .msg_iov = &buffers[index],
                         .msg_iovlen = 1}};
   }
-  const int count = recvmmsg(socket_.get(), messages.data(), kBatchSize, 0, nullptr);
+  const int count = recvmmsg(socket.descriptor.get(), messages.data(), kBatchSize, 0, nullptr);
   ++environment_.counters.read_calls;
   const TimePoint now = read_monotonic_clock();
   for (int index = 0; index < count; ++index) {

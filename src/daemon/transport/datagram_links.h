@@ -1,4 +1,4 @@
-// Carries the keepalive datagrams of all links of a router on one UDP socket. Each belongs to an established
+// Carries the keepalive datagrams of all links of a router on its UDP socket. Each belongs to an established
 // connection, whose keys, peer and emulation it uses. See docs/protocol/keepalives.md.
 //
 // While all links end on this machine, a datagram wakes nobody. It carries its arrival time, and the router
@@ -6,6 +6,8 @@
 #pragma once
 
 #include <netinet/in.h>
+
+#include <list>
 
 #include "daemon/transport/connection.h"
 #include "daemon/transport/datagram_cipher.h"
@@ -37,9 +39,18 @@ class DatagramLinks {
     socklen_t length = 0;
   };
 
+  struct Socket {
+    Socket(DatagramLinks& owner, FileDescriptor socket);
+
+    FileDescriptor descriptor;
+    Poller::Watch watch;
+    std::string host;
+  };
+
   struct Link {
     LinkId id{};
     Connection* connection = nullptr;
+    Socket* socket = nullptr;
     Address address;  // The acceptor learns it from the dialer's datagrams.
     bool is_dialed = false;
     bool is_local = false;  // As of the last datagram.
@@ -55,22 +66,23 @@ class DatagramLinks {
   };
 
   struct SealedDatagram {
+    int descriptor = -1;
     Address address;
     std::size_t size = 0;
   };
 
   Link* find_link(LinkId id);
+  Socket& choose_dialer_socket(const Connection& connection);
   void seal_datagram(Link& link, const DatagramContent& content);
   void send_sealed_datagrams();
   // Returns whether the socket may hold more.
-  bool read_batch();
+  bool read_batch(const Socket& socket);
   void handle_datagram(std::span<unsigned char> datagram, const Address& source, TimePoint now);
   void report_datagram(const Link& link, std::string payload, TimePoint arrival_time);
   void update_watch();
 
   Connection::Environment environment_;
-  FileDescriptor socket_;
-  Poller::Watch watch_;
+  std::list<Socket> sockets_;  // The first has the port of the listener.
   std::vector<Link> links_;
   std::vector<HeldDatagram> outgoing_;  // To other machines.
   std::vector<HeldDatagram> incoming_;  // From this machine.

@@ -52,13 +52,6 @@ const sockaddr* get_pointer(const SocketAddress& address) {
   return reinterpret_cast<const sockaddr*>(&address.storage);
 }
 
-std::optional<SocketAddress> find_own_address(const FileDescriptor& socket) {
-  SocketAddress address;
-  const int status =
-      getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length);
-  return status == 0 ? std::optional(address) : std::nullopt;
-}
-
 // On failure the result is not open, and errno holds the cause.
 FileDescriptor open_socket(const SocketAddress& address) {
   FileDescriptor result(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -105,8 +98,11 @@ tl::expected<FileDescriptor, std::string> open_listener(const Endpoint& endpoint
 }
 
 tl::expected<FileDescriptor, std::string> open_datagram_socket(const FileDescriptor& listener) {
+  return open_datagram_socket(find_own_address(listener).value());
+}
+
+tl::expected<FileDescriptor, std::string> open_datagram_socket(const SocketAddress& address) {
   constexpr int kBufferBytes = 1 << 20;  // The kernel limits it to net.core.rmem_max.
-  const SocketAddress address = find_own_address(listener).value();
   FileDescriptor result(socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!result.is_open() ||
       setsockopt(result.get(), SOL_SOCKET, SO_RCVBUF, &kBufferBytes, sizeof(kBufferBytes)) != 0 ||
@@ -116,6 +112,13 @@ tl::expected<FileDescriptor, std::string> open_datagram_socket(const FileDescrip
                                       format_endpoint(convert_to_endpoint(address)), cause));
   }
   return result;
+}
+
+std::optional<SocketAddress> find_own_address(const FileDescriptor& socket) {
+  SocketAddress address;
+  const int status =
+      getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length);
+  return status == 0 ? std::optional(address) : std::nullopt;
 }
 
 std::optional<SocketAddress> find_peer_address(const FileDescriptor& socket) {

@@ -25,6 +25,7 @@ tl::expected<std::vector<SocketAddress>, std::string> resolve_addresses(const En
 Endpoint convert_to_endpoint(const SocketAddress& address);
 
 tl::expected<FileDescriptor, std::string> open_listener(const Endpoint& endpoint);
+tl::expected<FileDescriptor, std::string> open_datagram_socket(const SocketAddress& address);
 // Returns a UDP socket with the address and the port of `listener`.
 tl::expected<FileDescriptor, std::string> open_datagram_socket(const FileDescriptor& listener);
 
@@ -35,6 +36,7 @@ struct PortPair {
 
 // Returns the ports of a connection whose ends have the same address.
 std::optional<PortPair> find_local_ports(const FileDescriptor& socket);
+std::optional<SocketAddress> find_own_address(const FileDescriptor& socket);
 std::optional<SocketAddress> find_peer_address(const FileDescriptor& socket);
 
 // The socket becomes writable once it is connected. A failure appears on its first read or write.

@@ -66,8 +66,7 @@ struct TestHost {
 
 class TransportPair : public testing::Test {
  protected:
-  explicit TransportPair(const std::string& acceptor_host = "127.0.0.1")
-      : a("a", acceptor_host == "::1" ? "::1" : "127.0.0.1"), b("b", acceptor_host) {
+  explicit TransportPair(const std::string& acceptor_host = "127.0.0.1") : b("b", acceptor_host) {
     a.settings.links = {{.name = kLinkName, .neighbor = "b", .address = convert_to_endpoint(b.address)}};
     b.settings.links = {{.name = kLinkName, .neighbor = "a", .address = convert_to_endpoint(a.address)}};
   }
@@ -131,7 +130,7 @@ class TransportPair : public testing::Test {
     return std::exchange(receiver.events, {});
   }
 
-  TestHost a;
+  TestHost a{"a", "127.0.0.1"};  // This address cannot reach an acceptor with IPv6.
   TestHost b;
   LinkId link = make_link_id(kLinkName);
 };
