@@ -103,7 +103,7 @@ std::array<Mbps, kPriorityCount> LinkLedger::get_unreserved() const {
   Mbps available_mbps = admission_limit_mbps_ - get_committed_mbps();
   for (std::size_t priority = kPriorityCount; priority-- > 0;) {
     unreserved_mbps[priority] = std::max<Mbps>(available_mbps, 0);
-    available_mbps += candidates_.get_total_mbps(static_cast<Priority>(priority));
+    available_mbps += candidate_mbps_[priority];
   }
   return unreserved_mbps;
 }
@@ -120,7 +120,7 @@ Mbps LinkLedger::compute_missing_mbps(const ReserveRequest& request) const {
 Mbps LinkLedger::get_claimed_mbps() const {
   Mbps claimed_mbps = get_committed_mbps();
   for (Priority priority = 0; priority < kPriorityCount; ++priority) {
-    claimed_mbps -= candidates_.get_total_mbps(priority);
+    claimed_mbps -= candidate_mbps_[priority];
   }
   return claimed_mbps;
 }
@@ -288,13 +288,21 @@ VictimSelection LinkLedger::select_victims(const ReserveRequest& request, Mbps m
     }
     return TunnelShare{tunnel, found->second.share_mbps, found->second.priority};
   };
+  if (!candidates_) {
+    candidates_.emplace();
+    for (const auto& [tunnel, entry] : entries_) {
+      if (entry.share_mbps > 0 && entry.role == Role::kNone) {
+        candidates_->add({tunnel, entry.share_mbps, entry.priority});
+      }
+    }
+  }
   const std::optional<TunnelShare> own_share = find_share(request.lsp.tunnel);
   if (own_share) {
-    candidates_.remove(*own_share);
+    candidates_->remove(*own_share);
   }
-  VictimSelection selection = candidates_.select_for_request(request, missing_mbps, find_share);
+  VictimSelection selection = candidates_->select_for_request(request, missing_mbps, find_share);
   if (own_share) {
-    candidates_.add(*own_share);
+    candidates_->add(*own_share);
   }
   return selection;
 }
@@ -426,10 +434,11 @@ void LinkLedger::count_share(TunnelId tunnel, const Entry& entry, bool is_added)
     count_claim(claim, false);
     claim.covered_mbps += is_added ? share.bandwidth_mbps : -share.bandwidth_mbps;
     count_claim(claim, true);
-  } else if (is_added) {
-    candidates_.add(share);
-  } else {
-    candidates_.remove(share);
+    return;
+  }
+  candidate_mbps_[share.priority] += is_added ? share.bandwidth_mbps : -share.bandwidth_mbps;
+  if (candidates_) {
+    is_added ? candidates_->add(share) : candidates_->remove(share);
   }
 }
 

@@ -146,9 +146,10 @@ class LinkLedger {
   Mbps peak_reserved_mbps_ = 0;
   Mbps load_mbps_ = 0;
   Mbps admission_load_mbps_ = 0;
-  Mbps shortfall_mbps_ = 0;      // Of all claims.
-  Mbps surplus_mbps_ = 0;        // What final claims are about to free, and no deferred one waits for.
-  VictimCandidates candidates_;  // The shares without a role.
+  Mbps shortfall_mbps_ = 0;  // Of all claims.
+  Mbps surplus_mbps_ = 0;    // What final claims are about to free, and no deferred one waits for.
+  std::array<Mbps, kPriorityCount> candidate_mbps_{};  // Of the shares without a role.
+  std::optional<VictimCandidates> candidates_;  // Those shares, from the first selection of victims on.
   absl::flat_hash_map<TunnelId, Entry> entries_;
   absl::flat_hash_map<TunnelId, Claim> claims_;
   std::string name_;

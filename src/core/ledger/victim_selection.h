@@ -28,8 +28,6 @@ class VictimCandidates {
   void add(const TunnelShare& share);
   void remove(const TunnelShare& share);
 
-  [[nodiscard]] Mbps get_total_mbps(Priority priority) const { return total_mbps_[priority]; }
-
   // Returns tunnels of `best_priority` or lower whose shares add up to at least `missing_mbps`, or none if
   // that takes more than `max_count` or all of them fall short. The result has the fewest tunnels of the best
   // priority, then the fewest of the next, and so on.
