@@ -38,16 +38,6 @@ void apply_transition(const Hop& hop, States& state, States next_state) {
                hop.path.name.name, side, state.index());
 }
 
-void move_label(absl::flat_hash_map<LinkId, absl::btree_set<Label>>& labels_by_link, Label label,
-                LinkId old_link, LinkId new_link) {
-  if (old_link != new_link && old_link != kNoLink) {
-    labels_by_link.at(old_link).erase(label);
-  }
-  if (old_link != new_link && new_link != kNoLink) {
-    labels_by_link[new_link].insert(label);
-  }
-}
-
 }  // namespace
 
 Hop& HopTable::insert(PathMessage path, Upstream upstream, Downstream downstream, Label imported_label) {
@@ -69,14 +59,14 @@ Hop& HopTable::insert(PathMessage path, Upstream upstream, Downstream downstream
   hop.upstream_ = std::move(upstream);
   hop.downstream_ = std::move(downstream);
   move_incoming_hop(hop, kNoLink, hop.get_in_link());
-  move_label(labels_by_out_link_, label, kNoLink, hop.get_out_link());
+  move_outgoing_hop(hop, kNoLink, hop.get_out_link());
   record_change(hop);
   return hop;
 }
 
 void HopTable::erase(Hop& hop) {
   move_incoming_hop(hop, hop.get_in_link(), kNoLink);
-  move_label(labels_by_out_link_, hop.in_label, hop.get_out_link(), kNoLink);
+  move_outgoing_hop(hop, hop.get_out_link(), kNoLink);
   record_change(hop);
   hops_by_lsp_.erase(hop.path.lsp);
   hops_by_label_[hop.in_label] = nullptr;
@@ -94,20 +84,36 @@ void HopTable::set_upstream(Hop& hop, Upstream state) {
 }
 
 void HopTable::move_incoming_hop(const Hop& hop, LinkId old_link, LinkId new_link) {
-  move_label(labels_by_in_link_, hop.in_label, old_link, new_link);
-  incoming_mbps_[old_link] -= hop.path.bandwidth_mbps;
-  incoming_mbps_[new_link] += hop.path.bandwidth_mbps;
+  if (old_link != new_link && old_link != kNoLink) {
+    LinkHops& link = links_.at(old_link);
+    link.incoming_labels.erase(hop.in_label);
+    link.incoming_mbps -= hop.path.bandwidth_mbps;
+  }
+  if (old_link != new_link && new_link != kNoLink) {
+    LinkHops& link = links_[new_link];
+    link.incoming_labels.insert(hop.in_label);
+    link.incoming_mbps += hop.path.bandwidth_mbps;
+  }
+}
+
+void HopTable::move_outgoing_hop(const Hop& hop, LinkId old_link, LinkId new_link) {
+  if (old_link != new_link && old_link != kNoLink) {
+    links_.at(old_link).outgoing_labels.erase(hop.in_label);
+  }
+  if (old_link != new_link && new_link != kNoLink) {
+    links_[new_link].outgoing_labels.insert(hop.in_label);
+  }
 }
 
 Mbps HopTable::get_incoming_mbps(LinkId link) const {
-  const auto sum = incoming_mbps_.find(link);
-  return sum == incoming_mbps_.end() ? 0 : sum->second;
+  const auto match = links_.find(link);
+  return match == links_.end() ? 0 : match->second.incoming_mbps;
 }
 
 void HopTable::set_downstream(Hop& hop, Downstream state) {
   const LinkId old_link = hop.get_out_link();
   apply_transition(hop, hop.downstream_, std::move(state));
-  move_label(labels_by_out_link_, hop.in_label, old_link, hop.get_out_link());
+  move_outgoing_hop(hop, old_link, hop.get_out_link());
   record_change(hop);
 }
 
@@ -119,13 +125,13 @@ std::vector<Label> HopTable::start_recording_changes() {
 }
 
 std::uint64_t HopTable::get_change_count(LinkId link) const {
-  const auto count = change_counts_.find(link);
-  return count == change_counts_.end() ? 0 : count->second;
+  const auto match = links_.find(link);
+  return match == links_.end() ? 0 : match->second.change_count;
 }
 
 void HopTable::count_change(const Hop& hop) {
   if (hop.is_established()) {
-    ++change_counts_[hop.get_in_link()];
+    ++links_[hop.get_in_link()].change_count;
   }
 }
 
@@ -164,8 +170,8 @@ Hop* HopTable::find_by_out_link(LspId lsp, LinkId link) {
 
 std::vector<const Hop*> HopTable::list_incoming_hops(LinkId link) const {
   std::vector<const Hop*> hops;
-  if (const auto labels = labels_by_in_link_.find(link); labels != labels_by_in_link_.end()) {
-    std::ranges::transform(labels->second, std::back_inserter(hops),
+  if (const auto match = links_.find(link); match != links_.end()) {
+    std::ranges::transform(match->second.incoming_labels.list_labels(), std::back_inserter(hops),
                            [this](Label label) { return hops_by_label_[label]; });
   }
   return hops;
@@ -173,7 +179,8 @@ std::vector<const Hop*> HopTable::list_incoming_hops(LinkId link) const {
 
 std::vector<Label> HopTable::list_labels(LinkId link) {
   std::vector<Label> labels;
-  std::ranges::set_union(labels_by_in_link_[link], labels_by_out_link_[link], std::back_inserter(labels));
+  const LinkHops& hops = links_[link];
+  std::ranges::set_union(hops.incoming_labels.list_labels(), hops.outgoing_labels.list_labels(), std::back_inserter(labels));
   return labels;
 }
 

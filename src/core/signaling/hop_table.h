@@ -9,6 +9,7 @@
 #include "core/signaling/hop.h"
 #include "core/signaling/label_allocator.h"
 #include "core/signaling/label_array.h"
+#include "core/signaling/label_set.h"
 
 namespace pomona {
 
@@ -66,18 +67,23 @@ class HopTable {
   [[nodiscard]] std::vector<HopChange> take_changes() { return std::exchange(changes_, {}); }
 
  private:
+  struct LinkHops {
+    Mbps incoming_mbps = 0;
+    std::uint64_t change_count = 0;
+    LabelSet incoming_labels;
+    LabelSet outgoing_labels;
+  };
+
   void record_change(const Hop& hop);
   void move_incoming_hop(const Hop& hop, LinkId old_link, LinkId new_link);
+  void move_outgoing_hop(const Hop& hop, LinkId old_link, LinkId new_link);
 
   std::deque<Hop> slots_;  // A free slot has the in_label 0.
   std::vector<Hop*> free_slots_;
   LabelAllocator allocator_;
   LabelArray<Hop*> hops_by_label_;
   absl::flat_hash_map<LspId, Hop*> hops_by_lsp_;
-  absl::flat_hash_map<LinkId, absl::btree_set<Label>> labels_by_in_link_;
-  absl::flat_hash_map<LinkId, absl::btree_set<Label>> labels_by_out_link_;
-  absl::flat_hash_map<LinkId, std::uint64_t> change_counts_;  // By incoming link.
-  absl::flat_hash_map<LinkId, Mbps> incoming_mbps_;
+  absl::flat_hash_map<LinkId, LinkHops> links_;
   bool records_changes_ = false;
   std::vector<HopChange> changes_;
 };

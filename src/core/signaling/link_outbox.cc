@@ -27,8 +27,8 @@ class BatchFiller {
       message_count_ += item_bytes > 0 ? 1 : 0;
       item += std::exchange(keeps_item_, false) ? 0 : 1;
     }
-    if (item == queue.end()) {
-      std::vector<Item>().swap(queue);  // A burst must not leave its capacity behind on every link.
+    if (item == queue.end() && queue.capacity() * sizeof(Item) > LinkOutbox::kIdleQueueBytes) {
+      std::vector<Item>().swap(queue);
     } else {
       queue.erase(queue.begin(), item);
     }
@@ -67,10 +67,6 @@ void encode_repair_resv(const Hop& hop, const QueuedRepair& repair, wire::Repair
 }
 
 }  // namespace
-
-bool LinkOutbox::empty() const {
-  return std::apply([](const auto&... queues) { return (queues.empty() && ...); }, queues_);
-}
 
 std::size_t LinkOutbox::add_claim_list(const PathMessage& path, TimePoint now, wire::SignalingBatch& batch,
                                        std::size_t max_bytes) {
@@ -148,7 +144,9 @@ std::size_t LinkOutbox::fill_batch(HopTable& hops, EvidenceTable& evidence, Time
       [&](const LimitUpdateMessage& update) { return encode_and_measure(update, batch.add_limit_updates()); },
       [&](const NoticeMessage& notice) { return encode_and_measure(notice, batch.add_notices()); },
       [&](const ProbeMessage& probe) { return encode_and_measure(probe, batch.add_probes()); }};
-  std::apply([&](auto&... queues) { (filler.drain(queues, encode), ...); }, queues_);
+  std::apply([&](auto&... queues) { ((queues.empty() ? void() : filler.drain(queues, encode)), ...); },
+             queues_);
+  is_empty_ = std::apply([](const auto&... queues) { return (queues.empty() && ...); }, queues_);
   is_urgent_ &= !empty();
   return filler.get_message_count();
 }

@@ -25,15 +25,23 @@ struct QueuedRepairResv {
 
 class LinkOutbox {
  public:
+  // A queue keeps this capacity while it is empty. A burst must not leave its own behind on every link.
+  static constexpr std::size_t kIdleQueueBytes = 256;
+
   explicit LinkOutbox(LinkId link) : link_(link) {}
 
   template <typename Message>
   void add(Message message) {
     is_urgent_ |= is_urgent_message(message);
-    std::get<std::vector<Message>>(queues_).push_back(std::move(message));
+    is_empty_ = false;
+    auto& queue = std::get<std::vector<Message>>(queues_);
+    if (queue.empty()) {
+      queue.reserve(kIdleQueueBytes / sizeof(Message));
+    }
+    queue.push_back(std::move(message));
   }
 
-  [[nodiscard]] bool empty() const;
+  [[nodiscard]] bool empty() const { return is_empty_; }
   // Whether a message has been added, since the outbox was last empty, that a repair, a restoration, a
   // preemption or the evidence may wait for. The other messages may wait for a frame.
   [[nodiscard]] bool is_urgent() const { return is_urgent_; }
@@ -68,12 +76,13 @@ class LinkOutbox {
                              std::size_t max_bytes);
 
   LinkId link_;
+  bool is_empty_ = true;
+  bool is_urgent_ = false;
   // In the order in which they fill a batch.
   Queues<PathTearMessage, SpliceMessage, RepairErrMessage, PathErrMessage, ResvMessage, QueuedRepairResv,
          RouteUpdateMessage, LimitUpdateMessage, QueuedPath, NoticeMessage, ProbeMessage, VictimListMessage>
       queues_;
   ClaimListProgress claim_list_;
-  bool is_urgent_ = false;
 };
 
 }  // namespace pomona
