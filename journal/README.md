@@ -43,6 +43,7 @@ Each entry records a design decision: the problem, the options with their number
 | [overload](overload.md) | How do adjacencies survive a lack of CPU time? |
 | [scheduler](scheduler.md) | Which modules run in a slice, and who reads the lag? |
 | [repair-precedence](repair-precedence.md) | How do repairs get the cores that 600 routers share? |
+| [repair-cost](repair-cost.md) | Where does the CPU time of a repair go, and why did the busiest routers wait longest? |
 | [scale](scale.md) | What changes on several machines, and with 6,000 routers? |
 
 ## Saved requests and deployment

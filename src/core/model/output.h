@@ -48,6 +48,7 @@ struct Output {
   TimePoint batching_end = TimePoint::min();
   Duration timeout_grace{};       // The host adds it to the timeout of a new handshake.
   bool is_shedding_load = false;  // The API refuses calls that would add to the load.
+  bool is_repairing = false;      // The repairs of a failure have precedence.
   std::uint64_t work_units = 0;   // What the slice has spent. The simulator's CPU model reads it.
 };
 

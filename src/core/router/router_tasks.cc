@@ -172,6 +172,7 @@ Output Router::Modules::take_output(bool is_flushing) {
   output.batching_end = slice_times.batching_end;
   output.timeout_grace = context.overload.get_timeout_grace();
   output.is_shedding_load = context.overload.is_shedding_load();
+  output.is_repairing = context.now.monotonic < context.overload.get_repair_window_end();
   output.work_units = context.budget.get_spent_units();
   return output;
 }

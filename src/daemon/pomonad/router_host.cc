@@ -1,6 +1,7 @@
 #include "daemon/pomonad/router_host.h"
 
 #include <random>
+#include <thread>
 
 #include "core/model/invariant.h"
 #include "daemon/transport/clock.h"
@@ -42,14 +43,28 @@ void RouterHost::submit_command(Command command, ReplyHandler handle_reply,
   reply_handlers_[request] = {std::move(handle_reply), std::move(is_abandoned)};
 }
 
+// Linux shares a core by time, so a router that has repaired for 1 ms would wait while each other one runs as
+// long, in many short slices. A yield forfeits the remaining time slice, which makes each turn cost the same.
+// The routers then run in their order of arrival. See journal/repair-cost.md.
 void RouterHost::run_ready_work() {
+  while (run_due_slice() && is_repairing_) {
+    if (get_next_deadline() > read_monotonic_clock()) {
+      std::this_thread::yield();
+    }
+    poller_.run_ready_handlers();
+  }
+}
+
+bool RouterHost::run_due_slice() {
   const TimePoint now = read_monotonic_clock();
   transport_.run_timers(now);
   transport_.run_dialers(now);
-  if (has_inputs() || now >= next_deadline_) {
-    begin_slice();
-    finish_slice();
+  if (!has_inputs() && now < next_deadline_) {
+    return false;
   }
+  begin_slice();
+  finish_slice();
+  return true;
 }
 
 TimePoint RouterHost::get_next_deadline() const {
@@ -139,6 +154,7 @@ void RouterHost::finish_slice() {
   next_deadline_ = output.next_deadline;
   read_deadline_ = output.read_deadline;
   batching_end_ = output.batching_end;
+  is_repairing_ = output.is_repairing;
   is_shedding_load_ = output.is_shedding_load;
   transport_.set_handshake_grace(output.timeout_grace);
   // Read before any frame leaves, so that no event of a neighbor precedes the event that caused it.

@@ -28,6 +28,7 @@ class RouterHost {
   void submit_command(Command command, ReplyHandler handle_reply, std::function<bool()> is_abandoned = {});
 
   // Runs a slice if the router has an input or a due timer. The poller's handlers must have run just before.
+  // While repairs have precedence, it runs slices until none is due.
   void run_ready_work();
 
   // For the calls that Router permits between slices.
@@ -65,6 +66,8 @@ class RouterHost {
 
   [[nodiscard]] bool has_inputs() const;
   StorageCallbacks make_storage_callbacks();
+  // Returns whether a slice was due.
+  bool run_due_slice();
   void begin_slice();
   void deliver_link_event(LinkId link, const StreamEvent& event);
   void deliver_session_event(const SessionId& session, const StreamEvent& event);
@@ -79,6 +82,7 @@ class RouterHost {
   TimePoint read_deadline_{};
   TimePoint batching_end_;
   bool is_shedding_load_ = false;
+  bool is_repairing_ = false;
   std::uint64_t slice_count_ = 0;
   std::uint64_t last_request_number_ = 0;
   std::deque<std::pair<RequestId, Command>> commands_;
