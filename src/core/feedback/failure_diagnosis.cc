@@ -110,9 +110,20 @@ class Diagnoser {
           best_count > 1 && router.failure_count == best_count && !is_alive(is_router);
       suspect_srlgs(candidates, is_site_rival || is_router_rival);
     } else {
+      erase_explained(false, std::bind_front(&Diagnoser::may_be_local_router_loss, this));
       return false;
     }
     return true;
+  }
+
+  // The other routers of the own site would report that within a moment.
+  [[nodiscard]] bool may_be_local_router_loss(const LinkFailure& failure) const {
+    const Edge& failed = graph_.get_edge(failure.edge);
+    return find_far_router(failure) && srlg_index_.share_site(failed.to, own_node_) &&
+           std::ranges::any_of(graph_.get_node(failed.to).out_edges, [&](EdgeIndex edge) {
+             const NodeIndex neighbor = graph_.get_edge(edge).to;
+             return neighbor != failed.from && srlg_index_.share_site(neighbor, own_node_);
+           });
   }
 
   void suspect_srlgs(const std::vector<Candidate>& candidates, bool has_rival) {

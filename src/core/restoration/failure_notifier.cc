@@ -95,26 +95,29 @@ std::vector<NodeIndex> FailureNotifier::list_receivers(EdgeIndex edge) {
       receivers.push_back(graph.get_edge(member).from);
     }
   }
-  const auto parallel_count = std::ranges::count_if(ted_.get_failures(), [&](const LinkFailure& failure) {
+  const std::span<const LinkFailure> failures = ted_.get_failures();
+  const auto first_parallel = std::ranges::find_if(failures, [&](const LinkFailure& failure) {
     const Edge& failed = graph.get_edge(failure.edge);
     return index.share_site(failed.from, own_node) && index.share_site(failed.to, far_end);
   });
-  // One failure tells the other neighbors of the far site that theirs have a common cause. Those that have
-  // none pass it no further, so the cut of a conduit wakes few routers beyond its ends.
-  const bool is_first = parallel_count == 1 && index.share_site(graph.get_edge(edge).from, own_node);
+  // The first failure tells the other neighbors of the far site that theirs have a common cause, and so do
+  // those that make the site a suspect. A neighbor without such a failure passes none on, so the cut of a
+  // conduit wakes few routers beyond its ends.
+  const bool is_first = first_parallel != failures.end() && first_parallel->edge == edge;
   // A link without an SRLG more likely fails with the router at its far end.
   if (receivers.empty() || is_first) {
     for (const EdgeIndex sibling : graph.get_node(far_end).out_edges) {
       receivers.push_back(graph.get_edge(sibling).to);
     }
   }
-  for (const GroupId site : is_first ? index.list_site_srlgs(edge) : SrlgList()) {
-    for (const EdgeIndex member :
-         index.encloses(site, far_end) ? index.find_edges(site) : std::span<const EdgeIndex>()) {
-      receivers.push_back(graph.get_edge(member).from);
+  for (const GroupId site : first_parallel != failures.end() ? index.list_site_srlgs(edge) : SrlgList()) {
+    if (index.encloses(site, far_end) &&
+        (is_first || std::ranges::count(ted_.get_diagnosis().suspects, site) > 0)) {
+      std::ranges::transform(index.find_edges(site), std::back_inserter(receivers),
+                             [&](EdgeIndex member) { return graph.get_edge(member).from; });
     }
   }
-  if (parallel_count > 0) {
+  if (first_parallel != failures.end()) {
     receivers.push_back(own_node);
   }
   return receivers;

@@ -75,13 +75,13 @@ TEST_F(FailureDiagnosisTest, FailuresInDifferentConduitsSuspectTheirCommonRouter
   EXPECT_EQ(diagnosis.suspected_routers.size(), 1);
 }
 
-// Router a shares a site with b, and x shares one with y. The other routers stand alone.
+// Router a shares a site with b and d, and x shares one with y. The other routers stand alone.
 class SiteDiagnosisTest : public testing::Test {
  protected:
   SiteDiagnosisTest() {
     const std::map<std::string, std::vector<std::string>> srlgs_by_link{
-        {"ab", {}},        {"xy", {}},        {"ax", {"north"}}, {"by", {"north"}},
-        {"bx", {"south"}}, {"be", {"north"}}, {"cy", {"west"}},  {"ac", {"east"}}};
+        {"ab", {}},        {"bd", {}},        {"xy", {}},       {"ax", {"north"}}, {"by", {"north"}},
+        {"bx", {"south"}}, {"be", {"north"}}, {"cy", {"west"}}, {"ac", {"east"}}};
     std::map<std::string, std::vector<AdvertisedLink>> links_by_router;
     for (const auto& [name, srlgs] : srlgs_by_link) {
       for (const std::size_t end : {0, 1}) {
@@ -141,6 +141,14 @@ TEST_F(SiteDiagnosisTest, NeitherAReporterNorItsSiteIsSuspectedBeforeTheFarSite)
   const FailureDiagnosis diagnosis = diagnose({make_failure("b", "by"), make_failure("b", "bx")});
   EXPECT_THAT(diagnosis.suspects, ElementsAre(find_site("y", "cy")));
   EXPECT_THAT(diagnosis.suspected_routers, IsEmpty());
+}
+
+TEST_F(SiteDiagnosisTest, ALinkWithinTheSiteWaitsForTheOtherNeighborsOfItsFarEnd) {
+  EXPECT_GT(diagnose({make_failure("a", "ab")}).evidence_deadline, kFailureTime);
+
+  const FailureDiagnosis diagnosis = diagnose({make_failure("a", "ab"), make_failure("d", "bd")});
+  EXPECT_THAT(diagnosis.suspected_routers, ElementsAre(find_node("b")));
+  EXPECT_LT(diagnosis.evidence_deadline, kFailureTime);
 }
 
 TEST_F(SiteDiagnosisTest, TheOwnSiteIsSuspectedUntilAnotherSiteReports) {
