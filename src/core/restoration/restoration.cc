@@ -13,6 +13,9 @@ namespace {
 // Most repairs are over by then, and the record still floods ahead of the work that has waited for them.
 constexpr Duration kWithdrawalDelay = kRepairWindow - std::chrono::milliseconds(30);
 constexpr WorkUnits kPlannedRepairUnits = 2;
+// Each slice starts a wave of frames over many hops, and on a busy machine the next slice comes tens of
+// milliseconds later. So the repairs of one failure take several slices' budget at once.
+constexpr std::size_t kMaxPlannedRepairsPerSlice = 2000;
 
 LinkId get_lost_link(const Hop& hop) {
   const auto* detached = hop.find_state<upstream::Detached>();
@@ -106,9 +109,9 @@ void Restoration::repair_detached_hops() {
   }
   excluded_edges_ = list_excluded_edges();
   router_.set_excluded_edges(excluded_edges_);
-  const std::uint64_t earlier_repair_count = planned_repair_count_;
-  for (WorkShare share(context_.budget, kPlannedRepairUnits);
-       is_diagnosed && !detached_hops_.empty() && share.take_step(); detached_hops_.pop_front()) {
+  const std::size_t hop_count =
+      is_diagnosed ? std::min(detached_hops_.size(), kMaxPlannedRepairsPerSlice) : 0;
+  for (std::size_t index = 0; index < hop_count; ++index, detached_hops_.pop_front()) {
     const DetachedHop& detached = detached_hops_.front();
     if (Hop* hop = repair_.find_detached_hop(detached); hop != nullptr && !follow_plan(*hop)) {
       router_.add_hop(detached);
@@ -120,10 +123,10 @@ void Restoration::repair_detached_hops() {
       ted_.record_report(residual.owner, residual.link, residual.free_mbps);
     }
   }
-  // The planned repairs leave before the first search.
-  if (planned_repair_count_ == earlier_repair_count && router_.has_queued_hops()) {
+  if ((hop_count == 0 || detached_hops_.empty()) && router_.has_queued_hops()) {
     router_.route_queued_hops();
   }
+  context_.budget.charge(hop_count * kPlannedRepairUnits);
 }
 
 void Restoration::handle_feedback(const wire::RepairFeedback& feedback) {
