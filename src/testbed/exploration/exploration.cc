@@ -81,6 +81,7 @@ class Exploration {
         [this] { faults_.kill_many_routers(); },
         [this] { faults_.lose_site(); },
         [this] { faults_.pause_router(); },
+        [this] { faults_.restart_router(); },
         [this] { faults_.snapshot_disk(); },
         [this] { faults_.degrade_disk(); },
         [this] { faults_.jump_clock(); },
@@ -118,6 +119,7 @@ class Exploration {
 
   void end_round(bool keeps_outages) {
     faults_.end_faults(keeps_outages);
+    faults_.wait_for_restarts();
     if (reconfigurer_.has_changed_links()) {
       faults_.end_faults(/*keeps_outages=*/false);
       network_.run_for(Timers{}.request_timeout);

@@ -10,6 +10,14 @@ namespace pomona {
 
 using namespace std::chrono_literals;
 
+// The manual's bounds for the preparation of a restart, and for the return of its adjacencies.
+constexpr Duration kMaxRestartDuration = 8s + 2s;
+
+FaultInjector::FaultInjector(CheckedSimulator& network, LossBudget& loss_budget, Random& random)
+    : network_(network), loss_budget_(loss_budget), random_(random) {
+  network.set_handover_listener(std::bind_front(&FaultInjector::disturb_handover, this));
+}
+
 void FaultInjector::cut_link() {
   const CutTarget target{CutTargetKind::kLink, random_.draw_element(network_.get_topology().links).name};
   const CutMode mode = draw_cut_mode();
@@ -178,6 +186,44 @@ void FaultInjector::pause_router() {
   begin_pause(router, draw_fault_duration());
 }
 
+void FaultInjector::restart_router() {
+  has_restarts_ = disturbs_handovers_ = true;
+  const verify::Path path = draw_tunnel_path();
+  const TopologyLink link = path.empty()
+                                ? random_.draw_element(network_.get_topology().links)
+                                : network_.get_mirror().get_graph().get_link(random_.draw_element(path));
+  const bool starts_with_a = random_.draw_chance(0.5);
+  network_.submit_command(starts_with_a ? link.a : link.b, RestartRouter{});
+  if (random_.draw_chance(0.3)) {
+    network_.submit_command(starts_with_a ? link.b : link.a, RestartRouter{});
+  }
+  if (random_.draw_chance(0.2)) {
+    schedule_end(random_.draw_log_duration(100us, 300ms), {.end = [this] { race_repair(); }});
+  }
+}
+
+void FaultInjector::disturb_handover(const std::string& router, Duration start_delay) {
+  if (!disturbs_handovers_ || !random_.draw_chance(0.25)) {
+    return;
+  }
+  std::vector<TopologyLink> links = network_.get_topology().links;
+  std::erase_if(links, [&](const TopologyLink& link) { return link.a != router && link.b != router; });
+  const TopologyLink link = random_.draw_element(links);
+  const Duration duration = draw_fault_duration();
+  const std::array<std::function<void()>, 4> faults{
+      [=, this] { begin_outage(router); }, [=, this] { begin_pause(router, duration); },
+      [=, this] { begin_outage(link.a == router ? link.b : link.a); },
+      [=, this] { begin_cut({CutTargetKind::kLink, link.name}, draw_cut_mode(), duration); }};
+  const Duration delay = random_.draw_duration({}, 2 * start_delay);
+  schedule_end(delay, {.end = random_.draw_element(faults)});
+}
+
+void FaultInjector::wait_for_restarts() {
+  if (std::exchange(has_restarts_, false)) {
+    network_.run_for(kMaxRestartDuration);
+  }
+}
+
 void FaultInjector::snapshot_disk() {
   network_.apply_action(SnapshotDiskAction{draw_router()});
 }
@@ -206,6 +252,7 @@ void FaultInjector::reset_sessions() {
 }
 
 void FaultInjector::end_faults(bool keeps_outages) {
+  disturbs_handovers_ = false;
   // Ending a fault may begin another, which this loop then reaches too.
   std::map<std::uint64_t, Fault> kept_faults;
   while (!faults_.empty()) {

@@ -12,8 +12,7 @@ namespace pomona {
 
 class FaultInjector {
  public:
-  FaultInjector(CheckedSimulator& network, LossBudget& loss_budget, Random& random)
-      : network_(network), loss_budget_(loss_budget), random_(random) {}
+  FaultInjector(CheckedSimulator& network, LossBudget& loss_budget, Random& random);
 
   void cut_link();
   // Cuts a link of a tunnel, which may be on the bypass of an earlier failure.
@@ -39,6 +38,9 @@ class FaultInjector {
   // Several routers fail together, and return on empty disks as far as the loss budget allows.
   void lose_site();
   void pause_router();
+  // Restarts a router without an outage, sometimes together with a neighbor, or during a repair. A fault may
+  // then keep its next process from finishing.
+  void restart_router();
   void snapshot_disk();
   void degrade_disk();
   void jump_clock();
@@ -47,6 +49,8 @@ class FaultInjector {
 
   // Ends every fault now. With `keeps_outages`, cuts and dead routers stay, until the next call without it.
   void end_faults(bool keeps_outages);
+  // Follows end_faults. Runs until each restart has ended or has been given up.
+  void wait_for_restarts();
 
  private:
   struct Fault {
@@ -63,6 +67,7 @@ class FaultInjector {
   // Returns the path of an up tunnel, more often a long one, or an empty path.
   [[nodiscard]] verify::Path draw_tunnel_path();
 
+  void disturb_handover(const std::string& router, Duration start_delay);
   void cut_around(const std::set<std::string>& side);
   void begin_impairment(const std::string& link, const LinkConditions& conditions, Duration duration);
   void begin_pause(const std::string& router, Duration duration);
@@ -76,6 +81,8 @@ class FaultInjector {
   Random& random_;
   std::map<std::uint64_t, Fault> faults_;
   std::uint64_t last_fault_number_ = 0;
+  bool has_restarts_ = false;
+  bool disturbs_handovers_ = false;
 };
 
 }  // namespace pomona
