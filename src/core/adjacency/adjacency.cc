@@ -157,10 +157,7 @@ bool Adjacency::detect_duplicate_neighbor(const wire::Frame& frame, TimePoint no
 }
 
 TimePoint Adjacency::get_expiry() const {
-  if (retained_ || !connection_) {
-    return retained_ ? retained_->deadline : kNever;
-  }
-  return connection_->expiry;
+  return std::min(connection_ ? connection_->expiry : kNever, retained_ ? retained_->deadline : kNever);
 }
 
 void Adjacency::set_writable(bool is_writable) {

@@ -175,7 +175,13 @@ void AdjacencyTable::expire_leases() {
   for (Adjacency& adjacency : adjacencies_) {
     // The lag may have risen since the last tick.
     adjacency.raise_max_renewal_grace(context_.overload.get_lease_grace().max_renewal_grace);
-    if (adjacency.get_expiry() <= context_.now.monotonic) {
+    const bool has_expired = adjacency.get_expiry() <= context_.now.monotonic;
+    if (const auto& retained = adjacency.get_retained();
+        has_expired && retained && context_.now.monotonic < retained->deadline) {
+      // Only a handshake has timed out, so another connection may still resume the adjacency.
+      context_.output.link_closes.push_back(adjacency.get_link());
+      adjacency.suspend_connection(context_.now.monotonic);
+    } else if (has_expired) {
       abort_connection(adjacency, adjacency.describe_expiry());
     }
     earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());

@@ -59,6 +59,19 @@ TEST_F(RetainedAdjacencyTest, ImportResumesTheAdjacencyWithItsId) {
   EXPECT_THAT(get_peer_changes(), IsEmpty());
 }
 
+TEST_F(RetainedAdjacencyTest, SecondConnectionResumesItAfterASilentOne) {
+  const RetainedAdjacency retained = stop_announced_router();
+  network.run_for(10ms);
+  network.start_router(0);
+  network.get_link_state(0).get_adjacencies().import_adjacency(link, retained);
+  network.silence_link(link, 0);
+  network.run_for(100ms);
+  network.repair_link(link);
+  network.run_for(5s);
+  EXPECT_EQ(get_adjacency(1).get_id(), retained.id);
+  EXPECT_THAT(get_peer_changes(), IsEmpty());
+}
+
 TEST_F(RetainedAdjacencyTest, StartWithoutImportReplacesTheAdjacency) {
   stop_announced_router();
   network.run_for(100ms);
