@@ -75,5 +75,9 @@ of 409,370 packets was misdelivered. The lease of a stopped forwarder ended afte
 three cuts, the routers took 280 to 370 ms of CPU time (254 to 310 ms without forwarding), the switches 57 to 173 ms and the forwarders 18 to 55 ms. The p95 of restoration was
 51 to 101 ms (23 to 41 ms without). More cores and `-O2` are untried. So is acknowledging only the versions that a Resv waits for, which would save a router one API call for each bundle of a restoration.
 
+A later run had 16 cores, on a machine that was compiling. With 20 pings of 1,000 packets a second, the cut's gaps were 25 to 105 ms. They equal the restoration, whose last tunnel was up after 105 ms: the userspace
+switches took ten times the CPU time of the routers, and a run without any loss had a gap of 81 ms. One earlier repair had lost 7 of 63,108 packets. Six more, with 176,000 packets, lost none. Two Resvs of a drain
+did reach the timeout of 200 ms, after which a move may lose packets, so that is the likely cause.
+
 The simulated switches catch a missing quarantine in 54 of 200 seeds (half have forwarders), equal ranges after a restart in 17, and an unpublished repair in only 1, because the tables are
 audited after convergence. A scenario therefore covers the last. The fuzzers of OpenFlow messages and of prefixes found nothing in 3.6 and 11 million inputs.

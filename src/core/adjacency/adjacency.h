@@ -111,6 +111,8 @@ class Adjacency {
   [[nodiscard]] bool is_peer_restarting() const;
   // Like close_connection, but retains the adjacency. Requires is_peer_restarting().
   void suspend_connection(TimePoint now);
+  // Whether the peer's hello shows that the retained adjacency cannot resume.
+  [[nodiscard]] bool is_resumption_refused() const;
   // Returns what the next process retains. Requires is_up().
   [[nodiscard]] RetainedAdjacency export_adjacency(TimePoint now) const;
   [[nodiscard]] const std::optional<RetainedAdjacency>& get_retained() const { return retained_; }

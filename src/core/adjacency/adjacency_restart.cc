@@ -17,6 +17,10 @@ bool Adjacency::is_peer_restarting() const {
   return retained_ || (connection_ && connection_->restart.is_peer_restarting());
 }
 
+bool Adjacency::is_resumption_refused() const {
+  return retained_ && connection_ && connection_->peer_nonce && compute_id() != retained_->id;
+}
+
 RetainedAdjacency Adjacency::export_adjacency(TimePoint now) const {
   constexpr int kRoundTripCount = 4;  // The end of the old connection, TCP, TLS and the hello.
   return {.id = compute_id(),

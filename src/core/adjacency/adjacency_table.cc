@@ -93,6 +93,10 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
                     "connection; stop all but one",
                     adjacency->get_link_name(), adjacency->get_neighbor()));
   }
+  if (adjacency->is_resumption_refused()) {
+    report_loss(*adjacency, "an end has lost its state during a restart");
+    adjacency->set_retained(std::nullopt);
+  }
   if (adjacency->is_up() && !was_up) {
     handle_adjacency_up(*adjacency);
   }
@@ -118,16 +122,11 @@ bool AdjacencyTable::handle_datagram(LinkId link, wire::Frame& frame, TimePoint 
 }
 
 void AdjacencyTable::handle_adjacency_up(Adjacency& adjacency) {
-  const std::optional<RetainedAdjacency> retained = adjacency.get_retained();
-  adjacency.set_retained(std::nullopt);
-  earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
-  if (retained && retained->id == adjacency.get_id()) {
+  if (adjacency.get_retained()) {
+    adjacency.set_retained(std::nullopt);
     changes_.push_back({.link = adjacency.get_link(), .is_up = true, .is_restart = true});
     adjacency.request_keepalive();  // The evidence has aged meanwhile.
     return;
-  }
-  if (retained) {
-    report_loss(adjacency, "an end has lost its state during a restart");
   }
   changes_.push_back({.link = adjacency.get_link(), .is_up = true});
   context_.output.events.emplace_back(AdjacencyEvent{.link = adjacency.get_link_name(), .is_up = true});

@@ -76,6 +76,10 @@ TEST_F(RetainedAdjacencyTest, StartWithoutImportReplacesTheAdjacency) {
   stop_announced_router();
   network.run_for(100ms);
   network.start_router(0);
+  while (get_peer_changes().empty()) {
+    ASSERT_FALSE(get_adjacency(0).is_up());  // The old adjacency ends before either end has the new one.
+    network.run_for(100us);
+  }
   network.run_for(1s);
   EXPECT_THAT(get_peer_changes(),
               ElementsAre(Field(&AdjacencyChange::is_up, false), Field(&AdjacencyChange::is_up, true)));
