@@ -6,7 +6,7 @@ namespace pomona {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(500);
-constexpr Duration kReconnectDelay = std::chrono::milliseconds(5);
+constexpr Duration kRouterReconnectDelay = std::chrono::milliseconds(5);
 constexpr Duration kConfirmationInterval = kSwitchLeaseTime / 6;
 
 TimePoint read_steady_clock() {
@@ -86,7 +86,7 @@ void Forwarder::lose_router(const std::string& message, Duration retry_delay) {
 bool Forwarder::apply_page(ApiResult<EventPage> page) {
   if (is_following_ && !page) {
     // After a restart, the router's Resvs wait for this forwarder.
-    lose_router(page.error().message, kReconnectDelay);
+    lose_router(page.error().message, kRouterReconnectDelay);
   } else if (is_following_ && page->missed_count > 0) {
     // A large restoration overflows the router's events, and its traffic waits for the table.
     lose_router("it has restarted, or dropped events", Duration{});
