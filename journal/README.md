@@ -24,6 +24,7 @@ Each entry records a design decision: the problem, the options with their number
 | --- | --- |
 | [restoration](restoration.md) | How do 3,000 tunnels reroute at once without competing for the same links? |
 | [head-end-states](head-end-states.md) | How are the states of a tunnel and of a setup kept explicit? |
+| [repair-crankback](repair-crankback.md) | How does a repair correct itself when its bypass is full, down or outdated? |
 | [repair-races](repair-races.md) | How does a segment repair survive a second failure? |
 | [hop-states](hop-states.md) | Which states does a hop have, and who ends the wait for a repair? |
 | [path-search](path-search.md) | Which search is fast enough for a restoration? |

@@ -10,6 +10,9 @@ namespace {
 // Routers whose views differ could pass a repair back and forth.
 constexpr std::uint32_t kMaxSearchCount = 16;
 constexpr WorkUnits kSearchedRepairUnits = 4;
+// The searches may spend the budget of this many slices, about 3 ms. Each further slice would wait for a
+// core, and send its own frames over every link of the bypasses.
+constexpr WorkUnits kSearchBudgetMultiple = 12;
 
 // Returns what the repair of the Detached `hop` starts from.
 RepairContext make_context(const Hop& hop) {
@@ -55,12 +58,13 @@ void BypassRouter::route_queued_hops() {
   full_links_.update_ted(ted_);
   update_incoming_edges();
   tree_.begin_searches(ted_.get_bandwidth(), excluded_edges_, context_.now.monotonic);
-  for (WorkShare share(context_.budget, kSearchedRepairUnits); !queue_.empty() && share.take_step();
-       queue_.pop()) {
+  do {
+    context_.budget.charge(kSearchedRepairUnits);
     if (Hop* hop = repair_.find_detached_hop(queue_.top().detached)) {
       route_hop(*hop);
     }
-  }
+    queue_.pop();
+  } while (!queue_.empty() && !context_.budget.is_exhausted(kSearchBudgetMultiple));
 }
 
 // The hops that arrive on a link show what its owner has reserved, long before any record does.
@@ -70,9 +74,9 @@ void BypassRouter::update_incoming_edges() {
     if (const Edge& edge = graph.get_edge(own_edge); edge.is_usable) {
       const LinkId link = graph.get_details(own_edge).link;
       const RouterId owner = graph.get_node(edge.to).id;
-      ted_.record_report(
-          owner, link,
-          std::min(repair_.estimate_incoming_free_mbps(link), full_links_.get_max_free_mbps(owner, link)));
+      ted_.record_report(owner, link,
+                         std::min(repair_.estimate_incoming_free_mbps(link, kLowestPriority),
+                                  full_links_.get_max_free_mbps(owner, link)));
     }
   }
 }
@@ -206,15 +210,16 @@ void BypassRouter::start_repair(Hop& hop, SpliceMessage splice, std::size_t suff
 // The age limit of a hop reflects the measured round trip from the head-end.
 Duration BypassRouter::compute_undeclared_round_trip(const Hop& hop) const {
   const PathMessage& path = hop.path;
-  const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
-  if (edges.size() < path.hop_index) {
+  const Duration round_trip =
+      kTargetEvidenceAge - signaling_.get_evidence().get_limit(hop.in_label).extend({}, path.hop_index).age;
+  if (round_trip <= kAgeLimitTolerance) {
     return {};
   }
-  return kTargetEvidenceAge -
-         signaling_.get_evidence()
-             .get_limit(hop.in_label)
-             .extend(2 * ted_.measure_path(std::span(edges).first(path.hop_index)).delay, path.hop_index)
-             .age;
+  const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
+  return edges.size() < path.hop_index
+             ? Duration{}
+             : std::max(round_trip - 2 * ted_.measure_path(std::span(edges).first(path.hop_index)).delay,
+                        Duration{});
 }
 
 void BypassRouter::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {

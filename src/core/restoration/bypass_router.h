@@ -30,7 +30,7 @@ class BypassRouter {
   // Queues a hop for a search.
   void add_hop(const DetachedHop& detached);
   [[nodiscard]] bool has_queued_hops() const { return !queue_.empty(); }
-  // Serves the queue by priority, while the budget lasts.
+  // Serves the queue, which is not empty, by priority while the budget lasts.
   void route_queued_hops();
 
   [[nodiscard]] FullLinks& get_full_links() { return full_links_; }

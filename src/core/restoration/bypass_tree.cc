@@ -11,12 +11,12 @@ namespace {
 constexpr Duration kMaxTreeAge = std::chrono::milliseconds(50);
 constexpr WorkUnits kTreeStartUnits = 8;
 // Costs in percent of the mean link metric. Each hop costs messages and a chance of being blocked.
-constexpr std::uint64_t kHopCostPercent = 80;
+constexpr std::uint64_t kHopCostPercent = 30;
 // Of a link without free bandwidth. Half of it applies where 1/kNarrowFraction of a mean link is free.
 constexpr std::uint64_t kNarrowCostPercent = 600;
 constexpr Mbps kNarrowFraction = 16;
 // The search looks this far beyond its best branch point for a better one, and not as far as the head-end.
-constexpr std::uint64_t kLookaheadPercent = 200;
+constexpr std::uint64_t kLookaheadPercent = 600;
 
 }  // namespace
 
@@ -79,9 +79,41 @@ std::optional<Bypass> BypassTree::find_bypass(const BrokenPath& path, Mbps bandw
     Bypass bypass = trim_to_bypass(graph, path.nodes, path.gap_index, edges);
     if (is_new ||
         std::ranges::all_of(bypass.edges, [&](EdgeIndex edge) { return is_open(edge, bandwidth_mbps); })) {
+      take_shortcut(path, bandwidth_mbps, bypass);
       return bypass;
     }
   }
+}
+
+// A path to the root often passes the suffix at a distance of one link, and the LSP would then come back.
+void BypassTree::take_shortcut(const BrokenPath& path, Mbps bandwidth_mbps, Bypass& bypass) const {
+  const Graph& graph = view_->get_graph();
+  const auto suffix = std::span(path.nodes).subspan(bypass.merge_index);
+  absl::InlinedVector<Cost, 24> suffix_costs{0};
+  for (const EdgeIndex edge : std::span(path.edges).subspan(bypass.merge_index)) {
+    suffix_costs.push_back(suffix_costs.back() + compute_cost(graph.get_edge(edge)));
+  }
+  const Cost merge_cost = labels_[suffix.front()].cost;
+  Cost best_saving = 0;
+  Bypass best = bypass;
+  for (std::size_t index = 0; index < bypass.edges.size(); ++index) {
+    const NodeIndex node = graph.get_edge(bypass.edges[index]).from;
+    for (const EdgeIndex edge : graph.get_node(node).out_edges) {
+      const auto offset = std::ranges::find(suffix, graph.get_edge(edge).to) - suffix.begin();
+      if (offset == 0 || offset == std::ssize(suffix) || !is_open(edge, bandwidth_mbps)) {
+        continue;
+      }
+      const Cost replaced_cost = labels_[node].cost - merge_cost + suffix_costs[offset];
+      if (const Cost cost = compute_cost(graph.get_edge(edge), get_free_mbps(edge));
+          replaced_cost > cost + best_saving) {
+        best_saving = replaced_cost - cost;
+        best.merge_index = bypass.merge_index + static_cast<std::uint32_t>(offset);
+        best.edges.assign(bypass.edges.begin(), bypass.edges.begin() + index);
+        best.edges.push_back(edge);
+      }
+    }
+  }
+  bypass = std::move(best);
 }
 
 bool BypassTree::may_grow(Mbps bandwidth_mbps) {
@@ -167,16 +199,19 @@ void BypassTree::expand_node(NodeIndex node) {
       }
       continue;
     }
-    // The links with the least room are the first that the repairs of other routers fill.
-    const Cost cost =
-        labels_[node].cost + compute_cost(edge) +
-        narrow_cost_ * static_cast<Cost>(narrow_mbps_) / static_cast<Cost>(narrow_mbps_ + free_mbps);
+    const Cost cost = labels_[node].cost + compute_cost(edge, free_mbps);
     if (Label& label = labels_[edge.from]; cost < label.cost) {
       label = {cost, out_edge.reverse};
       heap_.emplace_back(cost, edge.from);
       std::ranges::push_heap(heap_, std::greater{});
     }
   }
+}
+
+// The links with the least room are the first that the repairs of other routers fill.
+BypassTree::Cost BypassTree::compute_cost(const Edge& edge, Mbps free_mbps) const {
+  return compute_cost(edge) +
+         narrow_cost_ * static_cast<Cost>(narrow_mbps_) / static_cast<Cost>(narrow_mbps_ + free_mbps);
 }
 
 Mbps BypassTree::get_free_mbps(EdgeIndex index) const {

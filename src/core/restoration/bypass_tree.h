@@ -34,6 +34,7 @@ class BypassTree {
   };
 
   void measure_graph();
+  void take_shortcut(const BrokenPath& path, Mbps bandwidth_mbps, Bypass& bypass) const;
   // Whether a complete tree would reach further nodes if it were built again for `bandwidth_mbps`.
   bool may_grow(Mbps bandwidth_mbps);
   [[nodiscard]] bool is_open(EdgeIndex edge, Mbps bandwidth_mbps) const;
@@ -41,7 +42,9 @@ class BypassTree {
   // Returns the router of the prefix with the cheapest repaired path, or kNoNode.
   NodeIndex find_branch_point(const BrokenPath& path);
   void expand_node(NodeIndex node);
+  // Of an edge that the LSP already has, and of a new one.
   [[nodiscard]] Cost compute_cost(const Edge& edge) const { return Cost{100} * edge.metric + hop_cost_; }
+  [[nodiscard]] Cost compute_cost(const Edge& edge, Mbps free_mbps) const;
   // Returns -1 for an edge that is down or excluded.
   [[nodiscard]] Mbps get_free_mbps(EdgeIndex index) const;
   [[nodiscard]] bool is_last_resort(const Edge& edge, Mbps free_mbps, Mbps bandwidth_mbps) const;

@@ -4,6 +4,9 @@
 // long as they retry in step. So a Path may wait at a full link for the unconfirmed reservations of
 // lower-ranked LSPs, which are soon confirmed or released. A Path never waits for a higher rank, so no waits
 // form a cycle.
+//
+// A tunnel that is down goes before a request or a move of the same or a lower priority, so its repair or
+// restoration may displace their unconfirmed reservations.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -29,6 +32,11 @@ class ContentionTable {
   // Whether `path` outranks an unconfirmed LSP of `link`, and all of them hold at least `missing_mbps`.
   [[nodiscard]] bool can_wait(LinkId link, const PathMessage& path, Mbps missing_mbps) const;
 
+  // The LSPs of `link` that a tunnel of `priority` may displace, the lowest rank first.
+  [[nodiscard]] std::vector<LspId> list_displaceable(LinkId link, Priority priority) const;
+  // The bandwidth of such LSPs that arrive on `in_link`.
+  [[nodiscard]] Mbps get_displaceable_incoming_mbps(LinkId in_link, Priority priority) const;
+
   // The links with a waiting Path from which an LSP was removed since the last call.
   [[nodiscard]] std::vector<LinkId> take_changed_links() { return std::exchange(changed_links_, {}); }
   // The waiting LSPs of the highest and of the lowest rank, or none.
@@ -41,8 +49,12 @@ class ContentionTable {
     absl::btree_set<Rank> unconfirmed;
     Mbps unconfirmed_mbps = 0;
     absl::btree_set<Rank> waiting;
+    absl::btree_set<Rank> displaceable;
+    std::array<Mbps, kPriorityCount> displaceable_incoming_mbps{};
     std::vector<LspId> deferred_claims;
   };
+
+  void add_incoming(const PathMessage& path, Mbps delta_mbps);
 
   absl::flat_hash_map<LinkId, LinkContention> links_;
   std::vector<LinkId> changed_links_;

@@ -46,6 +46,9 @@ void HopLifecycle::send_limit_update(const Hop& hop) {
 
 tl::expected<Admission, ReasonCode> HopLifecycle::reserve_link(LinkId link, const PathMessage& path,
                                                                ReserveMode mode) {
+  if (path.is_restoration) {
+    displace_setups(link, path);
+  }
   ReserveRequest request = make_reserve_request(path, path.victims.size());
   request.mode = mode;
   auto admission = ledger_.reserve(link, request);
@@ -53,6 +56,34 @@ tl::expected<Admission, ReasonCode> HopLifecycle::reserve_link(LinkId link, cons
     refusing_links_.push_back(link);
   }
   return admission;
+}
+
+void HopLifecycle::displace_setups(LinkId link, const PathMessage& path) {
+  const LinkLedger* ledger = ledger_.find_link(link);
+  if (ledger == nullptr || ledger->get_free_mbps() >= path.bandwidth_mbps) {
+    return;
+  }
+  Mbps missing_mbps = path.bandwidth_mbps - ledger->get_free_mbps() - ledger->get_share_mbps(path.lsp.tunnel);
+  std::vector<Hop*> displaced_hops;
+  for (const LspId lsp : contention_.list_displaceable(link, path.priority)) {
+    // An LSP that shares its reservation with another one of its tunnel frees less than its bandwidth.
+    if (missing_mbps > 0 && lsp.tunnel != path.lsp.tunnel && ledger->get_lsps(lsp.tunnel).size() == 1) {
+      displaced_hops.push_back(hops_.find(lsp));
+      missing_mbps -= displaced_hops.back()->path.bandwidth_mbps;
+    }
+  }
+  if (missing_mbps > 0) {
+    return;
+  }
+  displaced_count_ += displaced_hops.size();
+  for (Hop* hop : displaced_hops) {
+    send_upstream(*hop, PathErrMessage{.lsp = hop->path.lsp,
+                                       .reason = ReasonCode::kInsufficientBandwidth,
+                                       .hop_index = hop->path.hop_index,
+                                       .samples = {0},
+                                       .recorded_route = hop->path.explicit_route});
+    tear_down_hop(*hop);
+  }
 }
 
 void HopLifecycle::append_sample(BandwidthSamples& samples, LinkId link) const {

@@ -54,6 +54,10 @@ class HopLifecycle {
   // Admits the LSP of `path` on `link`.
   [[nodiscard]] tl::expected<Admission, ReasonCode> reserve_link(LinkId link, const PathMessage& path,
                                                                  ReserveMode mode);
+  // Makes room on `link` for a tunnel that is down, if the setups that it may displace hold enough.
+  void displace_setups(LinkId link, const PathMessage& path);
+  [[nodiscard]] const ContentionTable& get_contention() const { return contention_; }
+  [[nodiscard]] std::uint64_t get_displaced_count() const { return displaced_count_; }
   // Returns the links that have refused a reservation since the last call.
   [[nodiscard]] std::vector<LinkId> take_refusing_links() { return std::exchange(refusing_links_, {}); }
   void append_sample(BandwidthSamples& samples, LinkId link) const;
@@ -83,6 +87,7 @@ class HopLifecycle {
   absl::flat_hash_map<LinkId, LinkOutbox> outboxes_;  // One for each adjacency that is up.
   std::vector<UpstreamMessage> head_end_messages_;
   std::vector<LinkId> refusing_links_;
+  std::uint64_t displaced_count_ = 0;
   std::map<LinkId, std::vector<LspId>>
       lost_reservations_;  // On links without an adjacency. No list is empty.
 };

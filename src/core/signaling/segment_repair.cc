@@ -7,8 +7,6 @@
 namespace pomona {
 namespace {
 
-// A limit that is too high by less than this is not worth a LimitUpdate.
-constexpr Duration kAgeLimitTolerance = kMaxWakeupDelay / 2;
 // Timers are rounded up to this, so that the messages of one failure's timeouts share wake-ups and frames.
 using TimerInterval = std::chrono::duration<Duration::rep, std::centi>;
 // The router before a failure does not know the bypass. Its timeout covers a traversal of twice as many links
@@ -146,8 +144,8 @@ void SegmentRepair::splice_hop(Hop& hop, SpliceMessage splice) {
 void SegmentRepair::merge_hop(Hop& hop, SpliceMessage splice) {
   auto context = std::make_unique<RepairContext>(std::move(splice.context));
   const LinkId link = splice.route[splice.merge_index - 1];
-  if (const auto full_link =
-          check_incoming_link(link, link == hop.get_in_link() ? 0 : hop.path.bandwidth_mbps)) {
+  if (const auto full_link = check_incoming_link(
+          link, link == hop.get_in_link() ? 0 : hop.path.bandwidth_mbps, hop.path.priority)) {
     detach_hop(hop, {DetachCause::kBypassBlocked, kNoLink, std::move(context)}, *full_link);
     return;
   }
@@ -158,14 +156,18 @@ void SegmentRepair::merge_hop(Hop& hop, SpliceMessage splice) {
 
   // The age limit leaves out the round trip from the head-end, which includes that of the bypass.
   const Duration round_trip = kTargetEvidenceAge - splice.age_limit.extend({}, splice.merge_index).age;
-  const TimePoint update_time =
-      context_.now.monotonic + context_.overload.get_path_timeout(splice.merge_index, round_trip);
+  const TimePoint update_time = context_.now.monotonic +
+                                context_.overload.get_path_timeout(splice.merge_index, round_trip) +
+                                kMaxWakeupDelay;
   const Duration old_age_limit = evidence_.get_limit(hop.in_label).age;
   evidence_.set_limit(hop.in_label, splice.age_limit);
-  // The RouteUpdate suffices if the evidence meets the new limit until then.
-  const Duration max_age = splice.age_limit.age + kAgeLimitTolerance;
-  if (max_age < old_age_limit && !evidence_.has_evidence_since(hop.in_label, update_time - max_age)) {
-    lifecycle_.send_limit_update(hop);
+  // The RouteUpdate suffices if it is in time, and the evidence meets the new limit until then.
+  if (const Duration max_age = splice.age_limit.age + kAgeLimitTolerance; max_age < old_age_limit) {
+    if (evidence_.has_evidence_since(hop.in_label, update_time - max_age)) {
+      start_timer(hop, update_time);
+    } else {
+      lifecycle_.send_limit_update(hop);
+    }
   }
   queue_repair_resv(hop, {splice.is_planned, /*extends_bypass=*/true});
   // The failure may have lost the notice.
@@ -174,15 +176,17 @@ void SegmentRepair::merge_hop(Hop& hop, SpliceMessage splice) {
   }
 }
 
-Mbps SegmentRepair::estimate_incoming_free_mbps(LinkId link) const {
+Mbps SegmentRepair::estimate_incoming_free_mbps(LinkId link, Priority priority) const {
+  const Mbps held_mbps = hops_.get_incoming_mbps(link) -
+                         lifecycle_.get_contention().get_displaceable_incoming_mbps(link, priority);
   return lifecycle_.has_adjacency(link)
-             ? std::max<Mbps>(
-                   transit_router_.get_incoming_reservable_mbps(link) - hops_.get_incoming_mbps(link), 0)
+             ? std::max<Mbps>(transit_router_.get_incoming_reservable_mbps(link) - held_mbps, 0)
              : 0;
 }
 
-std::optional<LinkSample> SegmentRepair::check_incoming_link(LinkId link, Mbps bandwidth_mbps) const {
-  const Mbps free_mbps = estimate_incoming_free_mbps(link);
+std::optional<LinkSample> SegmentRepair::check_incoming_link(LinkId link, Mbps bandwidth_mbps,
+                                                             Priority priority) const {
+  const Mbps free_mbps = estimate_incoming_free_mbps(link, priority);
   return free_mbps < bandwidth_mbps ? std::optional(LinkSample{link, free_mbps}) : std::nullopt;
 }
 
@@ -224,7 +228,8 @@ void SegmentRepair::extend_bypass(const wire::RepairResv& resv, LinkId link) {
   }
   auto context = std::make_unique<RepairContext>(decode_repair_context(resv, path.explicit_route));
   const LinkId in_link = path.explicit_route[path.hop_index - 1];
-  const std::optional<LinkSample> full_link = check_incoming_link(in_link, path.bandwidth_mbps);
+  const std::optional<LinkSample> full_link =
+      check_incoming_link(in_link, path.bandwidth_mbps, path.priority);
   Upstream upstream;
   if (full_link) {
     upstream = upstream::Detached{DetachCause::kBypassBlocked, kNoLink, std::move(context)};
@@ -279,6 +284,7 @@ void SegmentRepair::update_prefix(const wire::RepairResv& resv, LinkId link) {
 
 // A repair never preempts.
 bool SegmentRepair::admit_repair(const PathMessage& path, const wire::RepairResv& resv, LinkId link) {
+  lifecycle_.displace_setups(link, path);
   const bool is_admitted = lifecycle_.reserve_link(link, path, ReserveMode::kUnreservedOnly).has_value();
   if (!is_admitted) {
     // The ledger may have another reason than its free bandwidth.
@@ -394,6 +400,9 @@ void SegmentRepair::expire_timeouts(Hop& hop) {
       bound != nullptr && std::exchange(bound->needs_route_update, false)) {
     send_route_update(hop);
   }
+  if (hop.has_state<upstream::Merging>()) {
+    lifecycle_.send_limit_update(hop);  // The RouteUpdate is late.
+  }
   const auto* broken = hop.find_state<downstream::Broken>();
   if (broken == nullptr) {
     return;
@@ -424,6 +433,7 @@ TimePoint SegmentRepair::get_next_deadline() const {
 }
 
 void SegmentRepair::fill_status(StatusView& status) const {
+  status.counters["setups_displaced"] = lifecycle_.get_displaced_count();
   status.counters["repairs_refused"] = refusal_count_;
   status.counters["repair_timeouts"] = timeout_count_;
 }

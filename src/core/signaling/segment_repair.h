@@ -14,6 +14,9 @@
 
 namespace pomona {
 
+// A limit that is too high by less than this is not worth a LimitUpdate.
+inline constexpr Duration kAgeLimitTolerance = kMaxWakeupDelay / 2;
+
 // A hop has become Detached.
 struct DetachedHop {
   Label label = 0;
@@ -41,8 +44,9 @@ class SegmentRepair {
   [[nodiscard]] Hop* find_detached_hop(const DetachedHop& detached);
   // Continues the LSP of `hop` along splice.route. The merge point is this router or lies downstream.
   void splice_hop(Hop& hop, SpliceMessage splice);
-  // What the owner of the incoming `link` can still admit, by the hops that arrive on it.
-  [[nodiscard]] Mbps estimate_incoming_free_mbps(LinkId link) const;
+  // What the owner of the incoming `link` can still admit for a repair of `priority`, by the hops that arrive
+  // on it.
+  [[nodiscard]] Mbps estimate_incoming_free_mbps(LinkId link, Priority priority) const;
   void abandon_hop(Hop& hop) { lifecycle_.tear_down_hop(hop); }
   // A router beyond `lost_links` has abandoned `lsp`, which ends unless a repair has taken it off them.
   // Returns false if this router has no hop that could tell the head-end.
@@ -62,7 +66,8 @@ class SegmentRepair {
   void detach_hop(Hop& hop, upstream::Detached state, LinkSample full_link = {});
   void merge_hop(Hop& hop, SpliceMessage splice);
   // Returns `link` and its free bandwidth if it is down, or if its owner would refuse `bandwidth_mbps` more.
-  [[nodiscard]] std::optional<LinkSample> check_incoming_link(LinkId link, Mbps bandwidth_mbps) const;
+  [[nodiscard]] std::optional<LinkSample> check_incoming_link(LinkId link, Mbps bandwidth_mbps,
+                                                              Priority priority) const;
 
   void extend_bypass(const wire::RepairResv& resv, LinkId link);
   void join_bypass(Hop& hop, const wire::RepairResv& resv, LinkId link);

@@ -61,6 +61,13 @@ TEST_F(Crankback, DeadEndReleasesTheBypassBackToARouterWithAPath) {
   EXPECT_EQ(get_link("yc").reserved_mbps, 0);
 }
 
+TEST_F(Crankback, BypassMergesFurtherDownstreamIfThatSavesAWayBack) {
+  start_line({{.name = "xd", .metric = 25}});
+  cut_link("bc");
+
+  expect_repaired({"ab", "bx", "xd", "de"});
+}
+
 TEST_F(Crankback, RerouteKeepsTheConstraints) {
   start_line({{.name = "by", .metric = 30, .admin_groups = {"red"}},
               {.name = "by2", .metric = 40, .delay = 20ms},
@@ -94,6 +101,23 @@ TEST_F(Crankback, SuffixLearnsTheReroutedPath) {
   cut_link("de");
 
   expect_repaired({"ab", "bz", "ze"});
+}
+
+// The Path of the request holds xy, and then crosses the slow link yz.
+TEST_F(Crankback, RepairDisplacesAnUnconfirmedRequestUnlessThatHasAHigherPriority) {
+  for (const Priority priority : {kLowestPriority, Priority{6}}) {
+    start_line({{.name = "yz", .delay = 20ms}, {.name = "by", .metric = 90}});
+    const PendingReply reply =
+        submit_put("x/new", {.tail_end = "z", .bandwidth_mbps = 600, .priority = priority});
+    run_for(3ms);
+    cut_link("bc");
+
+    expect_repaired(priority == kLowestPriority ? LinkNames{"ab", "bx", "xy", "yc", "cd", "de"}
+                                                : LinkNames{"ab", "by", "yc", "cd", "de"});
+    EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+    EXPECT_EQ(get_path("x/new").size(), priority == kLowestPriority ? 3 : 2);
+    TearDown();
+  }
 }
 
 // Router e believes that the LSP crosses b and c until the RouteUpdate of the first repair.

@@ -68,8 +68,8 @@ class SegmentRepairTest : public testing::Test {
     }
   }
 
-  // Continues the next Detached hop of `router` over `bypass` from b to d.
-  void splice_next_hop(char router, const std::vector<std::string>& bypass) {
+  // Continues the next Detached hop of `router` over `bypass` from b to d, whose links take `round_trip`.
+  void splice_next_hop(char router, const std::vector<std::string>& bypass, Duration round_trip = {}) {
     advance_time({});
     Hop* hop = get_repair(router).find_detached_hop(detached_hops.at(router).at(0));
     detached_hops.at(router).pop_front();
@@ -77,12 +77,12 @@ class SegmentRepairTest : public testing::Test {
     Route route = make_route(bypass);
     route.insert(route.begin(), make_link_id("ab"));
     route.push_back(make_link_id("de"));
-    get_repair(router).splice_hop(*hop,
-                                  {.lsp = hop->path.lsp,
-                                   .route = route,
-                                   .merge_index = static_cast<std::uint32_t>(route.size() - 1),
-                                   .age_limit = AgeLimit::compute_for_tail_end(route.size(), {}).extend({}),
-                                   .context = {make_route({"ab", "bc"})}});
+    get_repair(router).splice_hop(
+        *hop, {.lsp = hop->path.lsp,
+               .route = route,
+               .merge_index = static_cast<std::uint32_t>(route.size() - 1),
+               .age_limit = AgeLimit::compute_for_tail_end(route.size(), round_trip).extend({}),
+               .context = {make_route({"ab", "bc"})}});
   }
 
   DetachCause get_detach_cause(char router, LspId lsp) {
@@ -191,6 +191,23 @@ TEST_F(SegmentRepairTest, HopsOfABypassAreMergingUntilTheRouteUpdateOfTheBranchP
   deliver_all();
   EXPECT_FALSE(has_state<upstream::Merging>('x', lsp));
   EXPECT_FALSE(has_state<upstream::Merging>('d', lsp));
+}
+
+TEST_F(SegmentRepairTest, MergePointLowersTheLimitsOfTheSuffixIfTheRouteUpdateIsLate) {
+  const LspId lsp = add_lsp("t", 100);
+  const auto get_tail_end_limit = [&] {
+    return routers.at('e').signaling.get_evidence().get_limit(find_hop('e', lsp)->in_label).age;
+  };
+  const Duration old_limit = get_tail_end_limit();
+  cut_link("bc");
+  splice_next_hop('c', {"bx", "xd"}, 300ms);
+  deliver('c', "cd");
+  advance_time(590ms);
+  EXPECT_FALSE(deliver('d', "de"));
+
+  advance_time(10ms);
+  deliver('d', "de");
+  EXPECT_EQ(get_tail_end_limit(), old_limit - 300ms);
 }
 
 TEST_F(SegmentRepairTest, LateRoutersWaitForTheBatchesOfOthers) {
