@@ -26,8 +26,12 @@ class Exploration {
         faults_(network, loss_budget_, random),
         reconfigurer_(network, loss_budget_, random) {}
 
-  void run_rounds() {
+  void run_rounds(bool has_restarts) {
     select_disturbances();
+    if (has_restarts) {
+      disturbances_.insert(disturbances_.end(), 1 + disturbances_.size() / 5,
+                           [this] { faults_.restart_router(); });
+    }
     // Some seeds begin while the routers are still starting.
     if (random_.draw_chance(0.8)) {
       network_.check_startup();
@@ -81,7 +85,6 @@ class Exploration {
         [this] { faults_.kill_many_routers(); },
         [this] { faults_.lose_site(); },
         [this] { faults_.pause_router(); },
-        [this] { faults_.restart_router(); },
         [this] { faults_.snapshot_disk(); },
         [this] { faults_.degrade_disk(); },
         [this] { faults_.jump_clock(); },
@@ -155,7 +158,7 @@ std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trac
     std::ranges::generate(delays, [&] { return delay_random.draw_log_duration(100us, max_delay); });
     network.attach_forwarders(delays);
   }
-  Exploration(network, random, large_dimension).run_rounds();
+  Exploration(network, random, large_dimension).run_rounds(/*has_restarts=*/seed / 2 % 4 == 2);
   return network.get_violations().empty() && has_blocked_repairs(seed)
              ? explore_blocked_repairs(seed, trace).violations
              : network.get_violations();
