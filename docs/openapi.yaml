@@ -344,6 +344,8 @@ paths:
     get:
       operationId: listDrains
       summary: The drains that this router has saved
+      parameters:
+        - {name: details, in: query, description: "Adds who has saved each drain, when and why.", schema: {type: boolean, default: false}}
       responses:
         "200":
           description: Every drain.
@@ -364,6 +366,10 @@ paths:
     put:
       operationId: setDrain
       summary: Drain this router, one of its links, or its links in an SRLG
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/DrainRequest"}
       responses:
         "204": {description: The drain is saved. Tunnels move afterwards.}
         "404": {$ref: "#/components/responses/NotFound"}
@@ -372,9 +378,74 @@ paths:
     delete:
       operationId: clearDrain
       summary: Clear one drain; others that cover the same links stay
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/DrainRequest"}
       responses:
         "204": {description: The drain is no longer saved.}
         "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/outages:
+    get:
+      operationId: listOutages
+      summary: The outages that overlap a time, the latest end first
+      parameters:
+        - $ref: "#/components/parameters/RecordsFrom"
+        - $ref: "#/components/parameters/RecordsTo"
+        - $ref: "#/components/parameters/RecordsName"
+        - $ref: "#/components/parameters/RecordsCustomer"
+        - $ref: "#/components/parameters/RecordsLink"
+        - $ref: "#/components/parameters/RecordsSrlg"
+        - $ref: "#/components/parameters/RecordsLimit"
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+      responses:
+        "200":
+          description: The records of this router.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/OutagePage"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/availability:
+    get:
+      operationId: getAvailability
+      summary: The downtime and the unknown time of each tunnel and customer
+      parameters:
+        - $ref: "#/components/parameters/RecordsFrom"
+        - $ref: "#/components/parameters/RecordsTo"
+        - $ref: "#/components/parameters/RecordsName"
+        - $ref: "#/components/parameters/RecordsCustomer"
+        - $ref: "#/components/parameters/RecordsLink"
+        - $ref: "#/components/parameters/RecordsSrlg"
+      responses:
+        "200":
+          description: The records of this router.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AvailabilityReport"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/changes:
+    get:
+      operationId: listChanges
+      summary: Who has changed which tunnel or drain, oldest first
+      parameters:
+        - $ref: "#/components/parameters/RecordsFrom"
+        - $ref: "#/components/parameters/RecordsTo"
+        - $ref: "#/components/parameters/RecordsName"
+        - $ref: "#/components/parameters/RecordsCustomer"
+        - $ref: "#/components/parameters/RecordsLimit"
+      responses:
+        "200":
+          description: The records of this router.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ChangeList"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
 
@@ -581,6 +652,17 @@ components:
 
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    RecordsFrom: {name: from_unix_us, in: query, schema: {type: integer, format: int64, minimum: 0}}
+    RecordsTo: {name: to_unix_us, in: query, description: It is excluded., schema: {type: integer, format: int64, minimum: 0}}
+    RecordsName: {name: name, in: query, description: Only this tunnel., schema: {$ref: "#/components/schemas/Name"}}
+    RecordsCustomer: {name: customer, in: query, description: Matches in any case of the letters A to Z., schema: {type: string}}
+    RecordsLink: {name: link, in: query, description: Only the outages that this link's failure caused., schema: {type: string}}
+    RecordsSrlg: {name: srlg, in: query, description: The same for any link of this SRLG., schema: {type: string}}
+    RecordsLimit:
+      name: limit
+      in: query
+      description: Only this many of the latest. Without it, or with 0, a response has 10000 outages or all changes.
+      schema: {type: integer, minimum: 0, maximum: 10000}
     IfMatch:
       name: If-Match
       in: header
@@ -836,6 +918,90 @@ components:
       properties:
         kind: {$ref: "#/components/schemas/DrainKind"}
         name: {$ref: "#/components/schemas/Name"}
+        time_unix_us: {type: [integer, "null"], format: int64, description: With details. Null for a drain of an earlier release.}
+        user: {type: string}
+        reason: {type: string}
+
+    DrainRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        reason: {type: string, description: Free text of at most 1024 bytes.}
+
+    OutagePage:
+      type: object
+      required: [outages, next_cursor, unknown_periods, has_tunnel]
+      properties:
+        outages:
+          type: array
+          items:
+            type: object
+            required: [id, head_end, name, customer, bandwidth_mbps, start_unix_us, end_unix_us, cause, links, srlgs, message]
+            properties:
+              id: {type: integer, format: int64, description: An outage that ends between two pages is on both with this ID.}
+              head_end: {type: string}
+              name: {type: string}
+              customer: {type: string}
+              bandwidth_mbps: {type: integer}
+              start_unix_us: {type: integer, format: int64}
+              end_unix_us: {type: [integer, "null"], format: int64, description: Null while it lasts.}
+              cause: {type: string, examples: [link_failure, head_end_down, preemption, unconfirmed, request]}
+              links: {type: array, items: {type: string}, description: The links of the path that failed.}
+              srlgs: {type: array, items: {type: string}}
+              message: {type: string}
+        next_cursor: {type: string, description: Empty on the last page.}
+        unknown_periods:
+          type: array
+          description: When a selected tunnel may have existed without a record.
+          items:
+            type: object
+            required: [start_unix_us, end_unix_us]
+            properties:
+              start_unix_us: {type: integer, format: int64}
+              end_unix_us: {type: integer, format: int64}
+        has_tunnel: {type: boolean, description: "Whether any tunnel, past or present, has the name and the customer."}
+
+    AvailabilityReport:
+      type: object
+      required: [tunnels, complete_since_unix_us]
+      properties:
+        tunnels:
+          type: array
+          items:
+            type: object
+            required: [head_end, name, customer, service_us, downtime_us, unknown_us, outage_count, longest_outage_us, deleted]
+            properties:
+              head_end: {type: string}
+              name: {type: string}
+              customer: {type: string}
+              service_us: {type: integer, format: int64, description: For how long the tunnel existed with this customer.}
+              downtime_us: {type: integer, format: int64}
+              unknown_us: {type: integer, format: int64}
+              outage_count: {type: integer}
+              longest_outage_us: {type: integer, format: int64}
+              deleted: {type: boolean}
+        complete_since_unix_us: {type: integer, format: int64, description: A tunnel that was deleted earlier has left no record.}
+
+    ChangeList:
+      type: object
+      required: [changes, complete_since_unix_us]
+      properties:
+        changes:
+          type: array
+          items:
+            type: object
+            required: [time_unix_us, user, head_end, action, name, before, after, reason]
+            properties:
+              time_unix_us: {type: integer, format: int64}
+              user: {type: string, description: The name of the token.}
+              head_end: {type: string, description: The router that has saved the change.}
+              action: {type: string, enum: [create, update, delete, drain, undrain]}
+              name: {type: string, description: "Of the tunnel, or of the drained element."}
+              kind: {$ref: "#/components/schemas/DrainKind"}
+              before: {anyOf: [{$ref: "#/components/schemas/TunnelFields"}, {type: "null"}]}
+              after: {anyOf: [{$ref: "#/components/schemas/TunnelFields"}, {type: "null"}]}
+              reason: {type: string}
+        complete_since_unix_us: {type: [integer, "null"], format: int64, description: Set if the size limit has dropped changes of the queried time.}
 
     Database:
       type: object

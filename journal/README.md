@@ -54,6 +54,8 @@ Each entry records a design decision: the problem, the options with their number
 | [replication](replication.md) | How do requests survive the loss of two disks? |
 | [stored-format-2](stored-format-2.md) | How does a copy prove that it is whole and current? |
 | [log-states](log-states.md) | Which states do the log's membership and catch-up have, and when is an overwritten copy saved? |
+| [change-records](change-records.md) | Where is it recorded who changed a request? |
+| [outage-records](outage-records.md) | How is every outage recorded, across a crash and off the restoration's path? |
 | [replica-placement](replica-placement.md) | Which routers hold the copies? |
 | [deployment-consent](deployment-consent.md) | When does `config generate` need consent to lose data? |
 | [backup-completeness](backup-completeness.md) | How is a truncated backup detected? |

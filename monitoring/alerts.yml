@@ -82,6 +82,12 @@ groups:
 
       # The repair of a router's own copy precedes its first scrape, so the counter starts above 0. After a restart, an
       # unchanged value is a new repair. last_over_time bridges failed scrapes.
+      - alert: PomonaOutagesNotRecorded
+        expr: increase(pomona_outage_write_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not write its outage file"
+
       - alert: PomonaLogCopyRepaired
         expr: >
           pomona_log_repaired_copies_total > 0

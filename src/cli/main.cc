@@ -3,6 +3,7 @@
 #include "cli/deployment/deployment_commands.h"
 #include "cli/manual/manual_commands.h"
 #include "cli/network/network_commands.h"
+#include "cli/records/record_commands.h"
 #include "cli/testbed/testbed_commands.h"
 #include "cli/tunnel/tunnel_commands.h"
 
@@ -16,6 +17,9 @@ int main(int argument_count, char** arguments) {
   pomona::add_route_command(application);
   pomona::add_database_commands(application);
   pomona::add_events_command(application);
+  pomona::add_outages_command(application);
+  pomona::add_availability_command(application);
+  pomona::add_changes_command(application);
   pomona::add_drain_commands(application);
   pomona::add_lab_commands(application);
   pomona::add_config_command(application);

@@ -15,10 +15,13 @@ class EmulationSchedule {
   struct Change {
     LinkId link{};
     EmulationState state = EmulationState::kUp;
+    TimePoint time;  // When it is due. add_change sets it.
   };
 
   // Changes with the same `due_time` keep their order.
-  void add_change(TimePoint due_time, Change change) { changes_.emplace(due_time, change); }
+  void add_change(TimePoint due_time, Change change) {
+    changes_.emplace(due_time, change)->second.time = due_time;
+  }
 
   // Removes and returns the earliest change if it is due at `now`.
   [[nodiscard]] std::optional<Change> pop_due_change(TimePoint now);

@@ -7,6 +7,7 @@
 #include "daemon/http/endpoints.h"
 #include "fuzz_input.h"
 #include "fuzz_network.h"
+#include "tests/support/empty_records.h"
 
 namespace pomona {
 namespace {
@@ -41,6 +42,7 @@ class SimulatedBackend final : public ApiBackend {
   std::vector<RouteView> get_routes() override { return read_router(&Router::get_routes); }
   ForwardingView get_forwarding_table() override { return read_router(&Router::get_forwarding_table); }
   StatusView get_status() override { return read_router(&Router::get_status); }
+  RecordBackend& get_records() override { return records_; }
   void log_warning(std::string_view /*event*/, std::string_view /*message*/) override {}
 
   void wait_until(const std::function<bool()>& is_done) {
@@ -62,6 +64,7 @@ class SimulatedBackend final : public ApiBackend {
     return std::move(*result);
   }
 
+  EmptyRecords records_;
   std::optional<FuzzNetwork> network_;
 };
 

@@ -67,6 +67,13 @@ def test_every_operation_matches_the_description(create_lab):
     kinds = {event["kind"] for event in call("GET", "/v1/events")["events"]}
     assert kinds >= {"tunnel", "ledger", "adjacency", "congestion", "forwarding"}
 
+    call("PUT", "/v1/drains/{kind}/{name}", {"reason": "works"}, 204, kind="srlg", name="duct")
+    assert call("GET", "/v1/drains", query="?details=true")["drains"][0]["reason"] == "works"
+    assert call("GET", "/v1/outages", query="?name=t&limit=5")["outages"][0]["srlgs"] == ["duct"]
+    assert call("GET", "/v1/availability", query="?srlg=duct")["tunnels"][0]["outage_count"] == 1
+    actions = {change["action"] for change in call("GET", "/v1/changes", query="?from_unix_us=1")["changes"]}
+    assert actions == {"create", "update", "delete", "drain", "undrain"}
+
     call("POST", "/v1/reload", None, 204)
     call("POST", "/v1/recover", {"accept_data_loss": True}, 204)
     call("POST", "/v1/logs/{name}/erase", {"accept_data_loss": True}, 204, name="retired")

@@ -122,6 +122,18 @@ tests:
           - exp_labels: {severity: warning, instance: r1}
             exp_annotations: {summary: "A copy of the saved requests of r1 was lost or damaged, and is refilled"}
 
+  - name: an outage file that cannot be written
+    interval: 1m
+    input_series:
+      - {series: 'pomona_outage_write_failures_total{instance="r1"}', values: 0 0 4}
+      - {series: 'pomona_outage_write_failures_total{instance="r2"}', values: 4 4 4}
+    alert_rule_test:
+      - alertname: PomonaOutagesNotRecorded
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: r1 could not write its outage file}
+
   - name: failed scrapes do not report an earlier repair again
     interval: 1m
     input_series:

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "daemon/http/backend.h"
+#include "tests/support/empty_records.h"
 
 namespace pomona {
 
@@ -50,10 +51,12 @@ struct FakeBackend : ApiBackend {
   std::vector<RouteView> get_routes() override { return {}; }
   ForwardingView get_forwarding_table() override { return {}; }
   StatusView get_status() override { return {.name = "a"}; }
+  RecordBackend& get_records() override { return records; }
   void log_warning(std::string_view event, std::string_view /*message*/) override {
     warnings.emplace_back(event);
   }
 
+  EmptyRecords records;
   std::vector<Command> commands;
   bool holds_replies = false;
   std::vector<ReplyHandler> held_handlers;

@@ -1,6 +1,5 @@
 #include "cli/common/output.h"
 
-#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <iostream>
@@ -8,6 +7,7 @@
 
 #include "formats/api/bodies.h"
 #include "formats/units/quantities.h"
+#include "formats/units/times.h"
 
 namespace pomona {
 namespace {
@@ -37,9 +37,7 @@ std::string format_number(std::string_view key, const Json& number) {
     return format_bandwidth(number.get<Mbps>());
   }
   if (key.ends_with("_unix_us")) {
-    const absl::Time time = absl::FromUnixMicros(number.get<std::int64_t>());
-    return number == 0 ? std::string(kAbsent)
-                       : absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", time, absl::UTCTimeZone());
+    return number == 0 ? std::string(kAbsent) : format_time(UnixTime(Duration(number.get<std::int64_t>())));
   }
   if (key.ends_with("_us")) {
     return fmt::format("{}ms", number.get<double>() / 1000);

@@ -223,9 +223,25 @@ ExitStatus list_drains(Application& application) {
   const LinksByRouter links = query_network_links(application, unanswered);
   SavedDrains saved = query_saved_drains(application);
   unanswered.merge(saved.unread_routers);
+  std::set<std::string> routers;
+  for (const auto& [drain, saved_at] : saved.routers_by_drain) {
+    routers.insert(saved_at.begin(), saved_at.end());
+  }
+  std::map<Drain, DrainView> explained_drains;
+  for (const auto& [router, views] :
+       query_routers(application, {routers.begin(), routers.end()}, make_drain_views_call(), unanswered)) {
+    for (const DrainView& view : views) {
+      if (!view.reason.empty()) {
+        DrainView& latest = explained_drains[view.drain];
+        latest = view.time > latest.time ? view : latest;
+      }
+    }
+  }
   Json rows = Json::array();
   for (const auto& [drain, saved_at] : saved.routers_by_drain) {
-    Json& row = rows.emplace_back(encode_json(drain));
+    const auto explained = explained_drains.find(drain);
+    Json& row = rows.emplace_back(explained == explained_drains.end() ? encode_json(drain)
+                                                                      : encode_json(explained->second));
     row["routers"] = saved_at;
     for (const std::string& router : select_links(links, drain).routers) {
       if (!saved_at.contains(router) && (drain.kind != DrainKind::kRouter || router == drain.name)) {
@@ -237,7 +253,10 @@ ExitStatus list_drains(Application& application) {
     print_table(document["drains"], {{"KIND", "/kind"},
                                      {"NAME", "/name"},
                                      {"SAVED AT", "/routers"},
-                                     {"NOT SAVED AT", "/missing_routers"}});
+                                     {"NOT SAVED AT", "/missing_routers"},
+                                     {"SINCE", "/time_unix_us", /*is_optional=*/true},
+                                     {"USER", "/user", /*is_optional=*/true},
+                                     {"REASON", "/reason", /*is_optional=*/true}});
   });
 }
 
@@ -256,6 +275,11 @@ void add_element_commands(Application& application, CLI::App& group, bool is_dra
         ->required()
         ->check([](const std::string& name) {
           return is_valid_name(name) ? "" : fmt::format("\"{}\" does not match {}", name, kNamePattern);
+        });
+    command
+        .add_option("--reason", options->command.reason, "Free text, which `drain list` and `changes` show")
+        ->check([](const std::string& reason) {
+          return reason.size() <= kMaxReasonBytes ? "" : fmt::format("it exceeds {} bytes", kMaxReasonBytes);
         });
     CLI::Option* wait = command.add_flag("--wait", options->waits, "Return once the tunnels have moved");
     command.add_option("--timeout", options->timeout_s, "The longest wait in seconds")

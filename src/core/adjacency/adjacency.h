@@ -94,6 +94,7 @@ class Adjacency {
   [[nodiscard]] bool is_keepalive_due() const { return connection_ && connection_->is_keepalive_due; }
   // Requires a connection.
   [[nodiscard]] LinkTiming get_timing() const;
+  [[nodiscard]] TimePoint get_last_echo_time() const { return connection_->lease.get_last_echo_time(); }
   // The highest version that both ends support, or 0 until the peer's hello has arrived.
   [[nodiscard]] std::uint32_t get_protocol_version() const {
     return connection_ ? connection_->protocol_version : 0;

@@ -254,6 +254,9 @@ void AdjacencyTable::report_loss(const Adjacency& adjacency, std::string_view ca
 }
 
 void AdjacencyTable::end_connection(Adjacency& adjacency, std::string_view cause) {
+  if (adjacency.is_up()) {
+    losses_.record_loss(adjacency.get_link(), adjacency.get_last_echo_time(), context_.now);
+  }
   if (adjacency.get_id() != 0) {
     report_loss(adjacency, cause);
     adjacency.set_retained(std::nullopt);

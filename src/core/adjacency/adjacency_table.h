@@ -6,6 +6,7 @@
 
 #include "core/adjacency/adjacency.h"
 #include "core/adjacency/adjacency_change.h"
+#include "core/adjacency/link_loss_log.h"
 #include "core/model/context.h"
 
 namespace pomona {
@@ -46,6 +47,8 @@ class AdjacencyTable {
   [[nodiscard]] std::size_t get_link_count() const { return adjacencies_.size(); }
   [[nodiscard]] std::size_t get_up_link_count() const;
   [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
+  [[nodiscard]] const LinkLossLog& get_losses() const { return losses_; }
+  void record_signal_loss(LinkId link, TimePoint time) { losses_.record_signal_loss(link, time); }
 
  private:
   void measure_lag();
@@ -70,6 +73,7 @@ class AdjacencyTable {
   TimePoint earliest_expiry_ =
       kNever;  // A lower bound, since only a wake-up for keepalives or a frame shortens leases.
   std::uint64_t loss_count_ = 0;
+  LinkLossLog losses_;
 };
 
 }  // namespace pomona

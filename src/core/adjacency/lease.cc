@@ -21,6 +21,7 @@ tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message
     return tl::unexpected(fmt::format("echo_timestamp_us is {}; the latest timestamp sent is {}",
                                       message.echo_timestamp_us(), get_timestamp(last_sent_at_)));
   }
+  last_echo_time_ = std::max(last_echo_time_, get_echoed_time(message));
   if (message.datagram_number() == 0) {
     timing_.echoed_at = get_echoed_time(message);
   }

@@ -35,6 +35,8 @@ class Lease {
   [[nodiscard]] bool is_echo_urgent(const Timers& timers) const;
   [[nodiscard]] TimePoint get_expiry() const { return expires_at_; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_sent_at_; }
+  // The link has worked in both directions at or after this time.
+  [[nodiscard]] TimePoint get_last_echo_time() const { return last_echo_time_; }
   // `round_trip` is the measured one.
   [[nodiscard]] const LinkTiming& get_timing() const { return timing_; }
   // Of the newest message alone, which had an echo.
@@ -46,6 +48,7 @@ class Lease {
   TimePoint epoch_;  // Just before the connection started, so that no timestamp is 0.
   TimePoint expires_at_;
   TimePoint last_sent_at_;
+  TimePoint last_echo_time_ = epoch_;
   std::uint64_t peer_timestamp_us_ = 0;
   std::uint64_t echoed_timestamp_us_ = 0;
   LinkTiming timing_;

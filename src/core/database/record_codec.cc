@@ -142,6 +142,16 @@ std::string encode_topology(const TopologyContent& content) {
   for (const AdvertisedLink& link : content.links) {
     encode_link(link, *message.add_links());
   }
+  for (const LinkLoss& loss : content.link_losses) {
+    wire::LinkLoss& encoded = *message.add_link_losses();
+    encoded.set_link(to_integer(loss.link));
+    encoded.set_failure_unix_us(loss.failure_time.time_since_epoch().count());
+    encoded.set_detection_delay_us(
+        std::min<Duration::rep>((loss.detection_time - loss.failure_time).count(), UINT32_MAX));
+  }
+  if (message.ByteSizeLong() > kMaxTopologyRecordBytes) {
+    message.clear_link_losses();
+  }
   return message.SerializeAsString();
 }
 

@@ -5,6 +5,7 @@
 #include <tl/expected.hpp>
 
 #include "core/database/graph.h"
+#include "core/model/link_loss.h"
 #include "core/wire/link_state.pb.h"
 
 namespace pomona {
@@ -16,6 +17,7 @@ struct TopologyContent {
   std::string replica_set_notice;  // Only the request log reads it.
   std::vector<DrainId> drains;     // Saved here, for other routers to adopt.
   std::uint64_t generation = 0;
+  std::vector<LinkLoss> link_losses;  // Only encoded, and omitted from a record that has no room.
 };
 
 // What a bandwidth record says about one link. It lists reserved rather than unreserved bandwidth, because

@@ -1,1 +1,1 @@
-pomona_add_module(drains DEPENDS model request_log PRIVATE_DEPENDS database absl::strings)
+pomona_add_module(drains DEPENDS model request_log PRIVATE_DEPENDS database wire absl::strings)

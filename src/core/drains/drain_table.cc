@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "core/database/record_codec.h"
+#include "core/wire/saved_requests.pb.h"
 
 namespace pomona {
 namespace {
@@ -18,6 +19,10 @@ constexpr std::string_view kLinkedPrefix =
 
 std::string make_key(const Drain& drain) {
   return fmt::format("{}{}/{}", kKeyPrefix, get_enum_name(drain.kind), drain.name);
+}
+
+std::string make_note_key(const Drain& drain) {
+  return std::string(kNoteKeyPrefix) + make_key(drain);
 }
 
 DrainId make_drain_id(const Drain& drain) {
@@ -64,9 +69,43 @@ void DrainTable::submit_command(RequestId request, const SetDrain& command,
     context_.send_reply(request, tl::unexpected(std::move(*limit_error)));
   } else {
     const auto value = command.is_drained ? std::optional(make_value(drain)) : std::nullopt;
-    pending_commands_.push_back({log_.append(make_key(drain), value), request,
+    pending_commands_.push_back({append_drain(command, value), request,
                                  context_.now.monotonic + settings_.timers.request_timeout, command});
   }
+}
+
+// A repeat is no change, unless it gives another reason.
+std::uint64_t DrainTable::append_drain(const SetDrain& command, std::optional<std::string> value) {
+  const Drain& drain = command.drain;
+  const auto pending = std::ranges::find(pending_commands_.rbegin(), pending_commands_.rend(), drain,
+                                         [](const PendingCommand& other) { return other.command.drain; });
+  const bool was_drained =
+      pending == pending_commands_.rend() ? drains_.contains(drain) : pending->command.is_drained;
+  if (was_drained == command.is_drained &&
+      (!was_drained || command.reason.empty() || command.reason == describe_drain(drain).reason)) {
+    return log_.append(make_key(drain), std::move(value));
+  }
+  const auto get_state = [](bool is_drained) {
+    return is_drained ? std::optional<std::string_view>("") : std::nullopt;
+  };
+  const Change change{command.user,
+                      drain.name,
+                      get_state(was_drained),
+                      get_state(command.is_drained),
+                      get_enum_name(drain.kind),
+                      command.reason};
+  log_.append(make_note_key(drain),
+              value ? std::optional(encode_change(change, context_.now.wall)) : std::nullopt);
+  return log_.append_change(make_key(drain), std::move(value), change);
+}
+
+DrainView DrainTable::describe_drain(const Drain& drain) const {
+  const auto entry = log_.get_entries().find(make_note_key(drain));
+  wire::SavedChange note;
+  if (entry == log_.get_entries().end() || !note.ParseFromString(entry->second.value)) {
+    return {drain};
+  }
+  return {drain, UnixTime(Duration(note.time_unix_us())), note.user(), note.reason()};
 }
 
 std::optional<CommandError> DrainTable::find_limit_error(const SetDrain& command,
@@ -183,7 +222,12 @@ void DrainTable::update_former_neighbors(const std::map<std::string, std::uint64
     const Drain drain{DrainKind::kRouter, router};
     const auto append_value = [&](const std::optional<std::string>& value) {
       pending_commands_.push_back(
-          {log_.append(make_key(drain), value), {}, kNever, {drain, value.has_value()}});
+          {value ? log_.append(make_key(drain), value)
+                 : append_drain({drain, false, "the router was replaced by a new generation", "pomonad"},
+                                value),
+           {},
+           kNever,
+           {drain, value.has_value()}});
     };
     const auto generation =
         std::max(saved.generation,

@@ -10,6 +10,7 @@
 #include <map>
 #include <set>
 
+#include "core/model/records.h"
 #include "core/request_log/request_log.h"
 
 namespace pomona {
@@ -41,6 +42,8 @@ class DrainTable {
 
   // The saved drains that are known to be committed. Before catch-up, others may be in force too.
   [[nodiscard]] std::set<Drain> get_drains() const;
+  // Who has saved `drain`, when and why.
+  [[nodiscard]] DrainView describe_drain(const Drain& drain) const;
   // The saved drains that other routers may need to adopt.
   [[nodiscard]] std::vector<DrainId> list_advertised_drains() const;
   [[nodiscard]] bool is_router_drained() const;
@@ -60,6 +63,8 @@ class DrainTable {
     bool was_unlinked = false;
   };
 
+  // Returns the index of the drain's entry.
+  std::uint64_t append_drain(const SetDrain& command, std::optional<std::string> value);
   // Whether the topology record lists `drain` once it is saved.
   [[nodiscard]] bool needs_advertising(const Drain& drain) const;
   // Counts those that are saved or wait for their commit, and `added_drains`.

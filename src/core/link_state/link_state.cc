@@ -137,6 +137,14 @@ std::map<std::string, std::string> LinkState::take_replica_set_notices() {
   return modules_->database.take_replica_set_notices();
 }
 
+void LinkState::record_signal_loss(LinkId link, TimePoint time) {
+  modules_->adjacencies.record_signal_loss(link, time);
+}
+
+const std::string& LinkState::get_topology_body(RouterId router) const {
+  return modules_->database.get_record(RecordKind::kTopology, modules_->database.find_origin(router)).body;
+}
+
 void LinkState::set_withdrawal_delay(Duration delay) {
   modules_->originator.set_withdrawal_delay(delay);
 }

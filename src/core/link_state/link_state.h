@@ -42,6 +42,10 @@ class LinkState {
   // A topology record carries this for the request log, which the notices of all routers reach, by router.
   void set_replica_set_notice(std::string notice);
   std::map<std::string, std::string> take_replica_set_notices();
+  // See LinkLossLog.
+  void record_signal_loss(LinkId link, TimePoint time);
+  // Returns an empty body if the database has no topology record of `router`.
+  [[nodiscard]] const std::string& get_topology_body(RouterId router) const;
   // The record of a lost link waits this long, which leaves the CPU to the repairs.
   void set_withdrawal_delay(Duration delay);
   // A value that `source` returns has changed. This only sets a flag.

@@ -181,6 +181,7 @@ void Originator::update_topology() {
 
 // No drain or reload may overflow the record, but a start with a changed file cannot be refused.
 std::string Originator::make_topology_body() {
+  topology_.link_losses = adjacencies_.get_losses().get_recent_losses();
   topology_.drains = saved_drains_;
   topology_.drains.resize(std::min(saved_drains_.size(), max_drain_count_));
   std::string body = encode_topology(topology_);

@@ -31,17 +31,20 @@ struct PutTunnel {
   TunnelSpec spec;
   std::optional<std::uint64_t> expected_revision;
   std::optional<RestoreOptions> restore;
+  std::string user;  // For the change record. The API sets it from the token.
 };
 
 struct PatchTunnel {
   std::string name;
   TunnelPatch patch;
   std::optional<std::uint64_t> expected_revision;
+  std::string user;
 };
 
 struct DeleteTunnel {
   std::string name;
   std::optional<std::uint64_t> expected_revision;
+  std::string user;
 };
 
 // Computes the path that PutTunnel would try first, and reserves nothing.
@@ -75,6 +78,8 @@ struct SetLoads {
 struct SetDrain {
   Drain drain;
   bool is_drained = true;
+  std::string reason;
+  std::string user;
 };
 
 // Applies new settings completely, or not at all.

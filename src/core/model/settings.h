@@ -87,6 +87,7 @@ struct RouterSettings {
   FloodingPolicy flooding = FloodingPolicy::kTree;
   RestorationPolicy restoration;
   std::size_t max_tunnels = 20'000;
+  std::size_t max_change_bytes = std::size_t{1} << 20U;
 
   bool operator==(const RouterSettings&) const = default;
 };

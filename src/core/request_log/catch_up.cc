@@ -254,6 +254,10 @@ void CatchUp::write_recovered_state() {
 void CatchUp::report_own_repair() {
   const LogHeader& stored = own_copy_.get_stored_header();
   const LogHeader& adopted = own_copy_.get_header();
+  // A crash may leave the replicas ahead of the own disk, but not by a commit. A start stores its epoch last,
+  // and its promise first.
+  was_disk_outdated_ |= !is_ready() && (adopted.commit_index > stored.position.index ||
+                                        adopted.position.epoch > promised_epoch_at_start_);
   if (stored.digest == adopted.digest && stored.position.index == adopted.position.index &&
       !stored.is_damaged()) {
     return;

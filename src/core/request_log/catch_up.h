@@ -65,6 +65,7 @@ class CatchUp {
   [[nodiscard]] bool is_fetching() const { return find_fetching_session() != nullptr; }
   // The latest replica set that any copy names, or else the advertised one, or else the active one.
   [[nodiscard]] ReplicaNames find_stored_replica_set() const;
+  [[nodiscard]] bool was_disk_outdated() const { return was_disk_outdated_; }
   [[nodiscard]] bool has_repaired_own_copy() const { return has_repaired_own_copy_; }
   // Says what an unfinished round waits for.
   [[nodiscard]] std::string describe_wait() const;
@@ -115,6 +116,8 @@ class CatchUp {
   RecoveryPoint recovery_point_;  // Set from a recovery until a majority has promised an epoch.
   bool is_topology_loaded_;
   bool has_repaired_own_copy_ = false;
+  bool was_disk_outdated_ = false;
+  std::uint64_t promised_epoch_at_start_ = own_copy_.get_stored_header().promised_epoch;
 };
 
 }  // namespace pomona

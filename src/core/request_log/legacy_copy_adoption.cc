@@ -137,7 +137,8 @@ void save_overwritten_entries(Context& context, const std::string& holder, const
   std::uint64_t digest = 0;
   old_entries.visit_entries([&](const std::string& key, const LogEntry& old_entry) {
     const LogEntry* new_entry = new_entries.find_entry(key);
-    if ((new_entry == nullptr || new_entry->value != old_entry.value) && !key.starts_with(kPathKeyPrefix)) {
+    if ((new_entry == nullptr || new_entry->value != old_entry.value) && !key.starts_with(kPathKeyPrefix) &&
+        !key.starts_with(kChangeKeyPrefix) && !key.starts_with(kNoteKeyPrefix)) {
       overwritten.values.emplace(key, old_entry.value);
       digest += hash_entry(key, &old_entry);
     }

@@ -139,7 +139,20 @@ std::vector<std::string> encode_appends(const LogHeader& header, std::span<const
     wire::LogAppend& append = *frame.mutable_append();
     append.set_previous_index(previous_index);
     append.set_commit_index(header.commit_index);
-    for (std::size_t bytes = 0; update != updates.end() && bytes < kAppendFrameBytes; ++update) {
+    // Each change rewrites a segment. A frame has its last value only, and never ends between a segment and
+    // the write that follows it.
+    int segment_index = -1;
+    bool follows_segment = false;
+    for (std::size_t bytes = 0; update != updates.end() && (bytes < kAppendFrameBytes || follows_segment);
+         ++update) {
+      follows_segment = update->value && update->key.starts_with(kChangeKeyPrefix);
+      if (follows_segment) {
+        if (segment_index >= 0 && append.updates(segment_index).key() == update->key) {
+          bytes -= append.updates(segment_index).value().size();
+          append.mutable_updates()->DeleteSubrange(segment_index, 1);
+        }
+        segment_index = append.updates_size();
+      }
       bytes += add_update(*append.mutable_updates(), update->key, update->value ? &*update->value : nullptr,
                           update->index);
       previous_index = update->index;

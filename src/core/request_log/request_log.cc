@@ -26,7 +26,8 @@ RequestLog::RequestLog(Context& context, const RouterSettings& settings, const S
       replica_host_(std::make_unique<ReplicaHost>(context, settings, stored_state)),
       storage_monitor_(context),
       stall_timeout_(settings.timers.request_timeout),
-      is_replica_list_missing_(settings.is_replica_list_missing) {
+      is_replica_list_missing_(settings.is_replica_list_missing),
+      max_change_bytes_(settings.max_change_bytes) {
   if (is_replica_list_missing_) {
     context_.raise_alarm("replicas_not_configured", describe_missing_replica_list(settings.name));
   }
@@ -59,6 +60,30 @@ std::uint64_t RequestLog::append(std::string key, std::optional<std::string> val
                                  Duration max_write_delay) {
   hints_.erase(key);
   return owner_->append_entry(std::move(key), std::move(value), max_write_delay);
+}
+
+// encode_appends keeps a segment and the entry that follows it in one frame.
+std::uint64_t RequestLog::append_change(std::string key, std::optional<std::string> value,
+                                        const Change& change, Duration max_write_delay) {
+  if (!changes_) {
+    changes_.emplace(get_entries());
+  }
+  auto [segment_key, segment] = changes_->add_change(change, context_.now.wall);
+  // This many segments outweigh the largest change, and a lowered limit takes effect in steps.
+  constexpr int kMaxDroppedCount = 128;
+  for (int count = 0; count < kMaxDroppedCount; ++count) {
+    std::optional<std::string> excess_key = changes_->take_excess_key(max_change_bytes_);
+    if (!excess_key) {
+      break;
+    }
+    append(std::move(*excess_key), std::nullopt, max_write_delay);
+  }
+  append(std::move(segment_key), std::move(segment), max_write_delay);
+  return append(std::move(key), std::move(value), max_write_delay);
+}
+
+bool RequestLog::was_disk_outdated() const {
+  return owner_->get_catch_up().was_disk_outdated();
 }
 
 void RequestLog::save_hint(std::string key, std::optional<std::string> value) {
@@ -227,6 +252,7 @@ bool RequestLog::store_accepted_replicas(const std::vector<std::string>& replica
 void RequestLog::reconfigure(const RouterSettings& settings) {
   stall_timeout_ = settings.timers.request_timeout;
   is_replica_list_missing_ = settings.is_replica_list_missing;
+  max_change_bytes_ = settings.max_change_bytes;
   replica_host_->set_network_id(settings.network_id);
   owner_->reconfigure(settings);
 }

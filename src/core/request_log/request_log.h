@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "core/model/context.h"
+#include "core/request_log/change_log.h"
 #include "core/request_log/log_entry.h"
 #include "core/request_log/storage_monitor.h"
 
@@ -47,6 +48,10 @@ class RequestLog {
   // Its write waits up to `max_write_delay` for that of a later entry (group commit).
   std::uint64_t append(std::string key, std::optional<std::string> value, Duration max_write_delay = {});
 
+  // Like append(), and records `change` atomically with the entry: no copy has one without the other.
+  std::uint64_t append_change(std::string key, std::optional<std::string> value, const Change& change,
+                              Duration max_write_delay = {});
+
   // Like append(), for a value that nobody waits for and whose loss is harmless. It is appended within
   // kHintDelay once the log is writable, unless it is then unchanged or a later call has set `key`. So many
   // hints share one disk write. Needs no is_ready().
@@ -56,6 +61,9 @@ class RequestLog {
   [[nodiscard]] std::uint64_t get_commit_index() const;
   // The same once is_ready(). Before that, the index up to which get_entries() is known to be committed.
   [[nodiscard]] std::uint64_t get_known_commit_index() const;
+
+  // Whether catch-up has found that the own disk was older than the last start had left it.
+  [[nodiscard]] bool was_disk_outdated() const;
 
   // Returns why get_entries() may differ from the committed entries, or nullopt: the log has not caught up,
   // or another router of this name has taken it over.
@@ -116,6 +124,8 @@ class RequestLog {
   StorageMonitor storage_monitor_;
   Duration stall_timeout_;
   bool is_replica_list_missing_;
+  std::size_t max_change_bytes_;
+  std::optional<ChangeLog> changes_;  // From the first change on.
   std::map<std::string, std::optional<std::string>> hints_;
   TimePoint hint_deadline_ = kNever;
 };

@@ -11,7 +11,9 @@
 #include <string_view>
 
 #include "core/model/link_summary.h"
+#include "core/model/outage_batch.h"
 #include "core/model/output.h"
+#include "core/model/records.h"
 
 namespace pomona {
 
@@ -81,6 +83,14 @@ class Router {
   // From the first call on, the router reports each change of the table as a ForwardingEvent.
   [[nodiscard]] ForwardingView get_forwarding_table();
   [[nodiscard]] StatusView get_status();
+  // These two fail like the tunnel queries. See OutageRecorder.
+  [[nodiscard]] tl::expected<OutageBatch, CommandError> take_outage_batch(bool restarts_session);
+  [[nodiscard]] tl::expected<ChangeSegments, CommandError> get_change_segments() const;
+  [[nodiscard]] DrainView describe_drain(const Drain& drain) const;
+  // May precede handle_link_closed, if the link has worked until it lost its signal at `time`.
+  void record_signal_loss(LinkId link, TimePoint time);
+  // When the router last learned of a failure, or when the precedence of its repairs ends.
+  [[nodiscard]] TimePoint get_last_failure_time() const;
   [[nodiscard]] const RouterSettings& get_settings() const;
   [[nodiscard]] std::uint64_t get_boot_id() const;
 

@@ -174,6 +174,7 @@ struct ProbeMessage {
 struct EvidenceMessage {
   LspId lsp;
   bool is_confirmed = false;
+  TimePoint evidence_time = TimePoint::min();
 };
 
 // For the own head-end only: every hop of `route` has admitted the LSP, after a repair.

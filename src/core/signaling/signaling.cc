@@ -114,7 +114,8 @@ void Signaling::fill_batch(LinkId link, wire::SignalingBatch& batch, std::size_t
 void Signaling::report_evidence_changes() {
   repair_.report_repairs();
   for (const auto [label, is_confirmed] : evidence_.take_changes(context_.now.monotonic)) {
-    lifecycle_.send_to_head_end(EvidenceMessage{hops_.find_by_label(label)->path.lsp, is_confirmed});
+    lifecycle_.send_to_head_end(EvidenceMessage{hops_.find_by_label(label)->path.lsp, is_confirmed,
+                                                evidence_.get_evidence_time(label)});
   }
 }
 

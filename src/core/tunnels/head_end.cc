@@ -263,7 +263,7 @@ void HeadEnd::handle_message(const EvidenceMessage& evidence) {
       is_repair_overdue(*tunnel, context_.now.monotonic)) {
     fail_repair(*tunnel);
   } else if (role == LspRole::kActive) {
-    lifecycle_.set_confirmed(*tunnel, evidence.is_confirmed);
+    lifecycle_.set_confirmed(*tunnel, evidence.is_confirmed, evidence.evidence_time);
     moves_.schedule_replacement(*tunnel);
   } else if (!evidence.is_confirmed) {
     handle_lsp_lost(*tunnel, role, {ChangeCause::kUnconfirmed});

@@ -38,6 +38,7 @@ class HeadEnd {
   [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
 
   [[nodiscard]] const TunnelTable& get_table() const { return table_; }
+  [[nodiscard]] OutageRecorder& get_outages() { return lifecycle_.get_outages(); }
   [[nodiscard]] TunnelTable& get_table() { return table_; }
 
   void reoptimize_tunnels() { moves_.schedule_reoptimization(); }

@@ -20,7 +20,6 @@ void encode_transition(const TunnelTransition& transition, wire::HandoverTransit
   encoded.set_cause(std::string(get_enum_names(ChangeCause{})[static_cast<std::size_t>(transition.cause)]));
   encoded.set_message(transition.message);
   if (const std::optional<Outage>& outage = transition.outage) {
-    encoded.mutable_outage()->set_failure_unix_us(outage->failure_time.time_since_epoch().count());
     encoded.mutable_outage()->set_detection_unix_us(outage->detection_time.time_since_epoch().count());
     if (outage->link) {
       encoded.mutable_outage()->set_link(to_integer(*outage->link));
@@ -43,9 +42,9 @@ std::vector<TunnelTransition> decode_transitions(const wire::HandoverTunnel& tun
                            .cause = static_cast<ChangeCause>(cause - kCauses.begin()),
                            .message = encoded.message()});
     if (const wire::HandoverOutage& outage = encoded.outage(); encoded.has_outage()) {
-      transitions.back().outage = {outage.has_link() ? std::optional(LinkId{outage.link()}) : std::nullopt,
-                                   make_unix_time(outage.failure_unix_us()),
-                                   make_unix_time(outage.detection_unix_us())};
+      transitions.back().outage = {
+          .link = outage.has_link() ? std::optional(LinkId{outage.link()}) : std::nullopt,
+          .detection_time = make_unix_time(outage.detection_unix_us())};
     }
   }
   return transitions;

@@ -356,14 +356,20 @@ void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel, Du
                  tunnel.find_lsp(operation.needs_lsp ? LspRole::kUncommitted : LspRole::kActive)) {
     path_hints_.append_hint(tunnel.name, lsp->route, max_write_delay);
   }
+  std::string key = make_tunnel_key(tunnel.name);
+  Change change{
+      .user = std::visit([](const auto& write) -> std::string_view { return write.user; }, operation.write),
+      .name = tunnel.name,
+      .reason = operation.revision ? "reverted, because the new path was lost" : ""};
+  if (const auto previous = log_.get_entries().find(key); previous != log_.get_entries().end()) {
+    change.before = previous->second.value;
+  }
   std::optional<std::string> value;
   if (operation.demand) {
-    const auto previous = log_.get_entries().find(make_tunnel_key(tunnel.name));
-    value = encode_saved_tunnel(operation.demand->spec,
-                                previous == log_.get_entries().end() ? "" : previous->second.value);
+    value = encode_saved_tunnel(operation.demand->spec, std::string(change.before.value_or("")));
+    change.after = *value;
   }
-  commits_.push_back(
-      {log_.append(make_tunnel_key(tunnel.name), std::move(value), max_write_delay), tunnel.id});
+  commits_.push_back({log_.append_change(std::move(key), value, change, max_write_delay), tunnel.id});
 }
 
 void RequestHandler::finish_commit(const PendingCommit& commit) {

@@ -38,6 +38,7 @@ void TunnelLifecycle::apply_transition(Tunnel& tunnel, Variant state, ChangeCaus
   if (is_up(transition.from) != is_up(transition.to)) {
     tunnel.path_changed = transition.time;
   }
+  outages_.record_transition(tunnel, transition);
   if (transition.is_reported()) {
     table_.record_transition(tunnel, std::move(transition), trace);
   }
@@ -47,13 +48,12 @@ void TunnelLifecycle::record_loss(Tunnel& tunnel, const LspLoss& loss) const {
   std::optional<Outage>& outage = tunnel.state.outage_;
   if (!outage) {
     // The evidence of a tunnel that reads up is younger than kMaxEvidenceAge.
-    outage = {loss.link, context_.now.wall - (is_path_failure(loss.cause) ? kMaxEvidenceAge : Duration{}),
+    outage = {loss.link, get_now() - (is_path_failure(loss.cause) ? kMaxEvidenceAge : Duration{}),
               context_.now.wall};
   }
   outage->link = outage->link ? outage->link : loss.link;
   if (loss.evidence_time != TimePoint::min()) {
-    outage->failure_time =
-        std::min(context_.now.wall - (get_now() - loss.evidence_time), outage->detection_time);
+    outage->failure_time = loss.evidence_time;
   }
 }
 
@@ -124,14 +124,14 @@ void TunnelLifecycle::cancel_replacement(Tunnel& tunnel) {
   }
 }
 
-void TunnelLifecycle::set_confirmed(Tunnel& tunnel, bool is_confirmed) {
+void TunnelLifecycle::set_confirmed(Tunnel& tunnel, bool is_confirmed, TimePoint evidence_time) {
   const AwaitingRepair* repair = tunnel.state.find_repair();
   if (is_confirmed) {
     cancel_replacement(tunnel);
     apply_transition(tunnel, repair == nullptr ? Variant(Up{}) : *repair, ChangeCause::kUnconfirmed,
                      "the path is confirmed again");
   } else {
-    record_loss(tunnel, {ChangeCause::kUnconfirmed});
+    record_loss(tunnel, {.cause = ChangeCause::kUnconfirmed, .evidence_time = evidence_time});
     apply_transition(tunnel,
                      Unconfirmed{get_now(), repair == nullptr ? std::nullopt : std::optional(*repair)},
                      ChangeCause::kUnconfirmed, make_unconfirmed_reason().message);

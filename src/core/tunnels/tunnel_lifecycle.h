@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "core/tunnels/outage_recorder.h"
 #include "core/tunnels/path_hint_store.h"
 #include "core/tunnels/review_queue.h"
 #include "core/tunnels/setup_engine.h"
@@ -52,7 +53,7 @@ class TunnelLifecycle : HeadEndPart {
   void repair_uncommitted(Tunnel& tunnel, EdgeList edges, Route route);
 
   // The evidence for the active LSP has expired or returned. The reservation stays in both cases.
-  void set_confirmed(Tunnel& tunnel, bool is_confirmed);
+  void set_confirmed(Tunnel& tunnel, bool is_confirmed, TimePoint evidence_time = TimePoint::min());
   // Reports the tunnel down, releases its path and starts its restoration.
   void take_down(Tunnel& tunnel, LspLoss loss);
   // Like take_down, but the restoration starts after kHoldDownTime. For a down tunnel, it restarts that time.
@@ -65,6 +66,8 @@ class TunnelLifecycle : HeadEndPart {
 
   void take_down_lost_tunnels();
   [[nodiscard]] bool has_lost_tunnels() const { return !lost_tunnels_.empty(); }
+
+  [[nodiscard]] OutageRecorder& get_outages() { return outages_; }
 
  private:
   // Replaces the state of `tunnel`, whose active LSP is already that of `state`, and records the transition.
@@ -86,6 +89,7 @@ class TunnelLifecycle : HeadEndPart {
   PathHintStore& path_hints_;
   ReviewQueue& reviews_;  // A tunnel whose setup or repair has ended may need a move.
 
+  OutageRecorder outages_{*this};
   std::deque<TunnelId> lost_tunnels_;  // In the state TeardownPending, unless they have left it since.
 };
 

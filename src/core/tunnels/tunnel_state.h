@@ -68,7 +68,7 @@ bool is_valid_transition(Kind from, Kind to);
 // The start of a period in which a tunnel may carry no traffic.
 struct Outage {
   std::optional<LinkId> link;  // Whose failure or preemption ended the path, once that is known.
-  UnixTime failure_time;       // The earliest time at which the path may have failed.
+  TimePoint failure_time;      // The earliest time at which the path may have failed.
   UnixTime detection_time;     // When the head-end first learned of it.
 };
 

@@ -9,6 +9,7 @@
 #include "core/model/emulation_state.h"
 #include "core/model/forwarding.h"
 #include "core/model/link_summary.h"
+#include "daemon/http/record_backend.h"
 
 namespace pomona {
 
@@ -41,6 +42,7 @@ class ApiBackend {
   virtual ForwardingView get_forwarding_table() = 0;
   // The daemon may add counters of its own. /metrics exports each as pomona_NAME_total.
   virtual StatusView get_status() = 0;
+  virtual RecordBackend& get_records() = 0;
 
   virtual void log_warning(std::string_view event, std::string_view message) = 0;
 };

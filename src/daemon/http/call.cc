@@ -118,6 +118,13 @@ ApiBackend::ReplyHandler Call::make_reply_handler() const {
 }
 
 void Call::submit_command(Command command) const {
+  std::visit(
+      [this](auto& alternative) {
+        if constexpr (requires { alternative.user; }) {
+          alternative.user = request.user;
+        }
+      },
+      command);
   services.backend.submit_command(std::move(command), make_reply_handler(), request.is_abandoned);
 }
 

@@ -8,6 +8,7 @@
 #include "daemon/http/event_source.h"
 #include "daemon/http/list_source.h"
 #include "daemon/http/metrics.h"
+#include "daemon/http/record_endpoints.h"
 #include "daemon/http/tunnel_list_source.h"
 #include "formats/api/bodies.h"
 
@@ -115,10 +116,12 @@ void get_forwarding_table(const Call& call) {
 // only its replica list has caught up and has a quorum, and a backup needs its drains.
 void list_drains(const Call& call) {
   StatusView status = call.services.backend.get_status();
-  if (status.is_ready || status.not_ready_reason.ends_with(kMissingReplicaListError)) {
-    respond_with_list(call, "drains", std::move(status.drains));
-  } else {
+  if (!status.is_ready && !status.not_ready_reason.ends_with(kMissingReplicaListError)) {
     call.respond(make_reply_response(make_error(ErrorCode::kNotReady, status.not_ready_reason)));
+  } else if (call.get_flag("details", false)) {
+    respond_with_list(call, "drains", call.services.backend.get_records().describe_drains(status.drains));
+  } else {
+    respond_with_list(call, "drains", std::move(status.drains));
   }
 }
 
@@ -187,7 +190,7 @@ void trace_tunnel(const Call& call) {
 void submit_batch(const Call& call) {
   const BackgroundJob parse_batch = [call]() -> std::function<void()> {
     return std::bind_front(call.respond, make_batch_response(call.services.backend, call.request.body,
-                                                             call.request.is_abandoned));
+                                                             call.request.is_abandoned, call.request.user));
   };
   if (call.request.body.size() <= kMaxInlineBodyBytes) {
     parse_batch()();
@@ -235,7 +238,12 @@ void set_emulations(const Call& call) {
 void set_drain(const Call& call) {
   const Drain drain{require_enum<DrainKind>("the drain's kind", call.get_name(kNameSegment)),
                     call.get_name(kNameSegment + 1)};
-  call.submit_command(SetDrain{drain, call.request.method == "PUT"});
+  const bool has_body = !absl::StripAsciiWhitespace(call.request.body).empty();
+  std::string reason = has_body ? call.get_body<DrainBody>().reason : "";
+  if (reason.size() > kMaxReasonBytes) {
+    throw InvalidRequest(fmt::format("reason has {} bytes; the limit is {}", reason.size(), kMaxReasonBytes));
+  }
+  call.submit_command(SetDrain{drain, call.request.method == "PUT", std::move(reason)});
 }
 
 void acknowledge_forwarding(const Call& call) {
@@ -281,7 +289,7 @@ struct Endpoint {
   Access access = Access::kAdmin;
   void (*handle_call)(const Call&) = nullptr;
   Cost cost = Cost::kLow;
-  std::array<std::string_view, 5> parameters;
+  std::array<std::string_view, 8> parameters;
   bool checks_revision = false;
 };
 
@@ -300,9 +308,27 @@ constexpr auto kEndpoints = std::to_array<Endpoint>({
     {"PUT", {"v1", "loads"}, Access::kAdmin, set_loads},
     {"PUT", {"v1", "links", "*", "emulation"}, Access::kAdmin, set_emulation},
     {"PUT", {"v1", "emulation"}, Access::kAdmin, set_emulations},
-    {"GET", {"v1", "drains"}, Access::kReadOnly, list_drains},
+    {"GET", {"v1", "drains"}, Access::kReadOnly, list_drains, Cost::kLow, {"details"}},
     {"PUT", {"v1", "drains", "*", "*"}, Access::kAdmin, set_drain},
     {"DELETE", {"v1", "drains", "*", "*"}, Access::kAdmin, set_drain},
+    {"GET",
+     {"v1", "outages"},
+     Access::kReadOnly,
+     list_outages,
+     Cost::kSnapshot,
+     {"from_unix_us", "to_unix_us", "name", "customer", "link", "srlg", "limit", "cursor"}},
+    {"GET",
+     {"v1", "availability"},
+     Access::kReadOnly,
+     get_availability,
+     Cost::kSnapshot,
+     {"from_unix_us", "to_unix_us", "name", "customer", "link", "srlg"}},
+    {"GET",
+     {"v1", "changes"},
+     Access::kReadOnly,
+     list_changes,
+     Cost::kSnapshot,
+     {"from_unix_us", "to_unix_us", "name", "customer", "limit"}},
     {"GET", {"v1", "database"}, Access::kReadOnly, get_database, Cost::kSnapshot, {"origin"}},
     {"GET", {"v1", "routes"}, Access::kReadOnly, list_routes, Cost::kSnapshot, {"destination"}},
     {"GET", {"v1", "forwarding"}, Access::kReadOnly, get_forwarding_table, Cost::kSnapshot},
@@ -353,17 +379,9 @@ void check_options(const Endpoint& endpoint, const Call& call) {
 
 // Like check_options, for the body. An empty object has no field to ignore.
 void check_unread_body(const Endpoint& endpoint, const Call& call) {
-  static constexpr std::array kBodyReaders{put_tunnel,
-                                           patch_tunnel,
-                                           preview_tunnel,
-                                           submit_batch,
-                                           set_load,
-                                           set_loads,
-                                           set_emulation,
-                                           set_emulations,
-                                           recover_request_log,
-                                           erase_log_copy,
-                                           acknowledge_forwarding};
+  static constexpr std::array kBodyReaders{
+      put_tunnel, patch_tunnel,  preview_tunnel, submit_batch,        set_load,       set_loads,
+      set_drain,  set_emulation, set_emulations, recover_request_log, erase_log_copy, acknowledge_forwarding};
   if (std::ranges::count(kBodyReaders, endpoint.handle_call) == 0 &&
       !absl::StripAsciiWhitespace(call.request.body).empty() && !(call.document && call.document->empty())) {
     throw InvalidRequest(fmt::format("this call takes no body, so its fields would be ignored{}",

@@ -11,6 +11,11 @@
 namespace pomona {
 namespace {
 
+bool matches_token(const Credentials& credentials, const std::string& token) {
+  return is_token_hash(token) ? is_same_token(hash_token(credentials.token), token)
+                              : is_same_token(credentials.token, token);
+}
+
 tl::expected<void, std::string> check_tokens(const HttpSettings& settings) {
   if (settings.tokens.empty() ||
       std::ranges::find_first_of(settings.tokens, settings.read_only_tokens) != settings.tokens.end()) {
@@ -30,10 +35,7 @@ class HttpServer::Service : public HttpService {
                   std::bind_front(&BackgroundWorker::submit_job, &worker)} {}
 
   [[nodiscard]] tl::expected<Access, HttpResponse> authorize(const Credentials& credentials) const override {
-    const auto matches = [&](const std::string& token) {
-      return is_token_hash(token) ? is_same_token(hash_token(credentials.token), token)
-                                  : is_same_token(credentials.token, token);
-    };
+    const auto matches = std::bind_front(matches_token, std::cref(credentials));
     if (std::ranges::any_of(settings_.tokens, matches)) {
       return Access::kAdmin;
     }
@@ -41,6 +43,12 @@ class HttpServer::Service : public HttpService {
       return Access::kReadOnly;
     }
     return tl::unexpected(make_unauthorized_response());
+  }
+
+  [[nodiscard]] std::string identify_user(const Credentials& credentials) const override {
+    const auto named = std::ranges::find_if(
+        settings_.token_names, [&](const auto& entry) { return matches_token(credentials, entry.first); });
+    return named == settings_.token_names.end() ? "admin" : named->second;
   }
 
   void handle_request(const HttpRequest& request, const ResponseHandler& respond) override {

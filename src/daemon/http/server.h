@@ -15,7 +15,8 @@ struct HttpSettings {
   ListenerSettings listener;
   // Several tokens are valid at once while one replaces another.
   std::vector<std::string> tokens;
-  std::vector<std::string> read_only_tokens;            // They permit the calls that change nothing.
+  std::map<std::string, std::string> token_names;  // By element of `tokens`. The others are named "admin".
+  std::vector<std::string> read_only_tokens;       // They permit the calls that change nothing.
   std::size_t max_event_bytes = std::size_t{2} << 20U;  // The event buffer grows on demand up to this size.
   std::string router_name;         // If it is set, a request that names another router is refused.
   bool keeps_certificate = false;  // For apply_settings, which then ignores `listener`.

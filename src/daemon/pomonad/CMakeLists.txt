@@ -1,5 +1,5 @@
-pomona_add_module(daemon DEPENDS config http router storage transport spdlog::spdlog
-                  PRIVATE_DEPENDS files request_log wire Boost::headers PkgConfig::systemd
+pomona_add_module(daemon DEPENDS config http outages router storage transport spdlog::spdlog
+                  PRIVATE_DEPENDS files request_log tunnels wire Boost::headers PkgConfig::systemd
                   TEST_DEPENDS Boost::headers)
 
 add_executable(pomonad main.cc)

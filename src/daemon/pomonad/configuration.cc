@@ -53,6 +53,7 @@ HttpSettings make_http_settings(const RouterConfig& config, const std::string& a
                        .max_connections = config.limits.max_api_connections,
                        .max_body_bytes = config.limits.max_body_bytes},
           .tokens = secrets.admin_tokens,
+          .token_names = secrets.admin_token_names,
           .read_only_tokens = secrets.read_only_tokens,
           .max_event_bytes = config.limits.max_event_bytes,
           .router_name = config.settings.name};

@@ -98,11 +98,14 @@ std::optional<ProcessHandover> Daemon::serve_until_stopped() {
   request_precise_timeouts();
   while (!is_stopping_) {
     host_.run_ready_work();
+    records_.run_due_work();
     if (prepare_handover()) {
       return finish_handover();
     }
     http_->set_load_shedding(host_.is_shedding_load());
-    loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline(), host_.get_batching_end());
+    loop_.wait_until(
+        is_stopping_ ? TimePoint() : std::min(host_.get_next_deadline(), records_.get_next_deadline()),
+        host_.get_batching_end());
   }
   log_.write_entry(LogLevel::kInfo, "stopped", "by a signal");
   limit_exit_time(EXIT_SUCCESS);

@@ -7,6 +7,7 @@
 #include "daemon/pomonad/log.h"
 #include "daemon/pomonad/process.h"
 #include "daemon/pomonad/process_handover.h"
+#include "daemon/pomonad/record_service.h"
 #include "daemon/pomonad/reload_recorder.h"
 #include "daemon/pomonad/router_host.h"
 
@@ -79,6 +80,7 @@ class Daemon : private ApiBackend {
   std::vector<RouteView> get_routes() override;
   ForwardingView get_forwarding_table() override;
   StatusView get_status() override;
+  RecordBackend& get_records() override { return records_; }
   void log_warning(std::string_view event, std::string_view message) override;
 
   std::filesystem::path config_file_;
@@ -90,6 +92,7 @@ class Daemon : private ApiBackend {
   Transport transport_;
   RouterHost host_;
   std::unique_ptr<HttpServer> http_;
+  RecordService records_{loop_.get_io_context(), host_, config_, log_};
   bool is_stopping_ = false;
   std::filesystem::path program_path_ = get_program_path();
   bool is_rehearsing_ = false;

@@ -130,6 +130,9 @@ void RouterHost::deliver_link_event(LinkId link, const StreamEvent& event) {
     case StreamEvent::Kind::kWritable:
       return router_.set_link_writable(link, event.kind == StreamEvent::Kind::kWritable);
     case StreamEvent::Kind::kClosed:
+      if (event.arrival_time != kNever) {
+        router_.record_signal_loss(link, event.arrival_time);
+      }
       return router_.handle_link_closed(link, event.data);
   }
 }

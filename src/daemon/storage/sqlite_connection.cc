@@ -38,24 +38,33 @@ SqliteStatement::SqliteStatement(sqlite3* connection, const char* sql)
 }
 
 void SqliteStatement::execute_with(std::initializer_list<Parameter> parameters) {
+  // SQLITE_STATIC requires the bytes to outlive their binding, also if the statement fails.
+  const std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> bindings(statement_.get(),
+                                                                       sqlite3_clear_bindings);
+  reset_and_bind(parameters, /*copies_bytes=*/false);
+  while (read_next_row()) {
+  }
+}
+
+void SqliteStatement::bind_parameters(std::initializer_list<Parameter> parameters) {
+  reset_and_bind(parameters, /*copies_bytes=*/true);
+}
+
+void SqliteStatement::reset_and_bind(std::initializer_list<Parameter> parameters, bool copies_bytes) {
   sqlite3_stmt* statement = statement_.get();
   sqlite3_reset(statement);  // Its result repeats the previous error, which was already thrown.
-  // SQLITE_STATIC requires the bytes to outlive their binding, also if the statement fails.
-  const std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> bindings(statement, sqlite3_clear_bindings);
   int number = 0;
   for (const Parameter& parameter : parameters) {
     ++number;
     const auto bind_bytes = [&](std::string_view bytes) {
       // A null pointer would bind NULL instead of an empty BLOB.
       return sqlite3_bind_blob64(statement, number, bytes.empty() ? "" : bytes.data(), bytes.size(),
-                                 SQLITE_STATIC);
+                                 copies_bytes ? SQLITE_TRANSIENT : SQLITE_STATIC);
     };
     const auto bind_integer = [&](std::int64_t value) {
       return sqlite3_bind_int64(statement, number, value);
     };
     check_result(sqlite3_db_handle(statement), std::visit(Overloaded{bind_bytes, bind_integer}, parameter));
-  }
-  while (read_next_row()) {
   }
 }
 
@@ -91,6 +100,10 @@ void SqliteConnection::execute_script(const std::string& sql) {
 std::string SqliteConnection::query_value(const char* sql) {
   SqliteStatement statement = prepare_statement(sql);
   return std::string(statement.read_next_row() ? statement.get_bytes(0) : "");
+}
+
+std::int64_t SqliteConnection::get_last_row_id() const {
+  return sqlite3_last_insert_rowid(connection_.get());
 }
 
 bool SqliteConnection::is_read_only() const {

@@ -36,6 +36,8 @@ class SqliteStatement {
 
   // Runs the statement to completion.
   void execute_with(std::initializer_list<Parameter> parameters);
+  // Restarts the statement for read_next_row(). It copies `parameters`.
+  void bind_parameters(std::initializer_list<Parameter> parameters);
   // Returns false after the last row.
   bool read_next_row();
   // The bytes are valid until the next call of read_next_row().
@@ -43,6 +45,8 @@ class SqliteStatement {
   [[nodiscard]] std::int64_t get_integer(int column) const;
 
  private:
+  void reset_and_bind(std::initializer_list<Parameter> parameters, bool copies_bytes);
+
   std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_;
 };
 
@@ -54,6 +58,7 @@ class SqliteConnection {
   [[nodiscard]] SqliteStatement prepare_statement(const char* sql) { return {connection_.get(), sql}; }
   // Returns the first column of the first row as text.
   std::string query_value(const char* sql);
+  [[nodiscard]] std::int64_t get_last_row_id() const;
   [[nodiscard]] bool is_read_only() const;
   // By default, closing the connection moves the write-ahead log into the database file, and deletes it.
   void set_checkpoint_on_close(bool is_enabled);

@@ -16,7 +16,7 @@ struct StreamEvent {
   StreamId stream;
   Kind kind = Kind::kFrame;
   std::string data;                 // The frame or datagram, or the cause of the close.
-  TimePoint arrival_time = kNever;  // Of a frame that waited before it was read.
+  TimePoint arrival_time = kNever;  // Of a frame that waited before it was read, or of a loss of signal.
 };
 
 struct TransportCounters {

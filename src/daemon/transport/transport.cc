@@ -33,7 +33,7 @@ void Transport::apply_settings(TransportSettings settings) {
     stream.link = link.name;
     stream.emulated_delay = link.emulated_delay;
     stream.emulated_loss_probability = link.emulated_loss_probability;
-    apply_emulation_state(id, link.emulated_state.value_or(stream.emulated_state));
+    apply_emulation_state(id, link.emulated_state.value_or(stream.emulated_state), read_monotonic_clock());
   }
   update_streams();
 }
@@ -101,7 +101,7 @@ void Transport::configure_stream(const StreamId& id, const std::string& peer,
 
 void Transport::set_emulation_state(LinkId link, EmulationState state) {
   apply_due_emulation_states();
-  apply_emulation_state(link, state);
+  apply_emulation_state(link, state, read_monotonic_clock());
 }
 
 void Transport::apply_due_emulation_states() {
@@ -112,14 +112,15 @@ void Transport::apply_due_emulation_states() {
   while (const auto change = emulation_schedule_.pop_due_change(now)) {
     // A reload may have removed the link.
     if (streams_.contains(change->link)) {
-      apply_emulation_state(change->link, change->state);
+      apply_emulation_state(change->link, change->state, change->time);
     }
   }
 }
 
-void Transport::apply_emulation_state(LinkId link, EmulationState state) {
+void Transport::apply_emulation_state(LinkId link, EmulationState state, TimePoint time) {
   const StreamId id = link;
   Stream& stream = streams_.at(id);
+  const bool was_up = stream.emulated_state == EmulationState::kUp;
   // Only the return of a signal is visible to an end. After a silent cut it keeps its retry schedule.
   if (std::exchange(stream.emulated_state, state) == EmulationState::kSignal && stream.dialer) {
     stream.dialer->retry_immediately();
@@ -132,7 +133,9 @@ void Transport::apply_emulation_state(LinkId link, EmulationState state) {
     }
   }
   if (state == EmulationState::kSignal) {
+    stream.signal_loss_time = was_up ? time : kNever;
     close_connections(id, "loss of signal");
+    stream.signal_loss_time = kNever;
   }
 }
 
@@ -261,7 +264,7 @@ void Transport::release_stream(Connection& connection, std::string_view cause) {
   datagrams_.remove_connection(connection);
   next_dial_time_ = {};
   if (connection.get_phase() == Connection::Phase::kEstablished) {
-    handle_event(connection, StreamEvent::Kind::kClosed, std::string(cause), kNever);
+    handle_event(connection, StreamEvent::Kind::kClosed, std::string(cause), entry->second.signal_loss_time);
   }
 }
 

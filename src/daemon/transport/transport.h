@@ -95,6 +95,7 @@ class Transport : private Connection::Listener {
     Duration emulated_delay{};
     EmulationState emulated_state = EmulationState::kUp;
     double emulated_loss_probability = 0;
+    TimePoint signal_loss_time = kNever;  // While a loss of signal closes a link that has worked until then.
     std::string peer;
     std::string link;  // Empty for a replica session.
     std::unique_ptr<Dialer> dialer;
@@ -107,7 +108,7 @@ class Transport : private Connection::Listener {
   void configure_stream(const StreamId& id, const std::string& peer,
                         const std::optional<Endpoint>& dial_address);
   void apply_due_emulation_states();
-  void apply_emulation_state(LinkId link, EmulationState state);
+  void apply_emulation_state(LinkId link, EmulationState state, TimePoint time);
   void schedule_connection(Connection& connection) override;
   void run_connection_timers(TimePoint now);
   void report_key_proofs();

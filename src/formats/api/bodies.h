@@ -23,6 +23,11 @@ struct PreviewBody {
   std::optional<RestoreOptions> restore;
 };
 
+// PUT and DELETE /v1/drains/KIND/NAME
+struct DrainBody {
+  std::string reason;
+};
+
 // PUT /v1/links/NAME/load
 struct LoadBody {
   Mbps load_mbps = 0;

@@ -112,10 +112,11 @@ CommandCall make_call(const SetLoads& command) {
 }
 
 CommandCall make_call(const SetDrain& command) {
-  return {{command.is_drained ? "PUT" : "DELETE",
-           fmt::format("/v1/drains/{}/{}", get_enum_name(command.drain.kind),
-                       encode_percent(command.drain.name))},
-          decode_done};
+  return {
+      {command.is_drained ? "PUT" : "DELETE",
+       fmt::format("/v1/drains/{}/{}", get_enum_name(command.drain.kind), encode_percent(command.drain.name)),
+       command.reason.empty() ? "" : format_as_json(DrainBody{command.reason})},
+      decode_done};
 }
 
 CommandCall make_call(const Reconfigure& /*command*/) {
@@ -138,6 +139,19 @@ CommandCall make_call(const EraseLogCopy& command) {
 
 CommandCall make_call(const AcknowledgeForwarding& command) {
   return {{"PUT", "/v1/forwarding/acknowledgment", format_as_json(command)}, decode_done};
+}
+
+std::string make_record_target(std::string_view resource, const RecordQuery& query) {
+  std::string target =
+      fmt::format("/v1/{}?from_unix_us={}&to_unix_us={}", resource, query.from.time_since_epoch().count(),
+                  query.to.time_since_epoch().count());
+  for (const auto& [name, value] :
+       {std::pair("name", query.name), std::pair("customer", query.customer), std::pair("link", query.link),
+        std::pair("srlg", query.srlg), std::pair("cursor", query.cursor),
+        std::pair("limit", query.limit == 0 ? "" : std::to_string(query.limit))}) {
+    target += value.empty() ? "" : fmt::format("&{}={}", name, encode_percent(value));
+  }
+  return target;
 }
 
 std::string make_events_target(const EventQuery& query) {
@@ -203,6 +217,23 @@ ApiCall<std::vector<RouteView>> make_routes_call(std::string_view destination) {
 ApiCall<std::vector<Drain>> make_drains_call() {
   return {{"GET", "/v1/drains"},
           [](const ApiResponse& response) { return decode_list<Drain>(response, "drains"); }};
+}
+
+ApiCall<std::vector<DrainView>> make_drain_views_call() {
+  return {{"GET", "/v1/drains?details=true"},
+          [](const ApiResponse& response) { return decode_list<DrainView>(response, "drains"); }};
+}
+
+ApiCall<OutagePage> make_outages_call(const RecordQuery& query) {
+  return {{"GET", make_record_target("outages", query)}, decode_body<OutagePage>};
+}
+
+ApiCall<AvailabilityReport> make_availability_call(const RecordQuery& query) {
+  return {{"GET", make_record_target("availability", query)}, decode_body<AvailabilityReport>};
+}
+
+ApiCall<ChangeList> make_changes_call(const RecordQuery& query) {
+  return {{"GET", make_record_target("changes", query)}, decode_body<ChangeList>};
 }
 
 ApiCall<ForwardingView> make_forwarding_call() {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "core/model/events.h"
+#include "core/model/records.h"
 #include "formats/api/bodies.h"
 
 namespace pomona {
@@ -56,6 +57,10 @@ ApiCall<DatabaseView> make_database_call(std::string_view origin = {});
 // A non-empty `destination` selects the route to that router.
 ApiCall<std::vector<RouteView>> make_routes_call(std::string_view destination = {});
 ApiCall<std::vector<Drain>> make_drains_call();
+ApiCall<std::vector<DrainView>> make_drain_views_call();
+ApiCall<OutagePage> make_outages_call(const RecordQuery& query);
+ApiCall<AvailabilityReport> make_availability_call(const RecordQuery& query);
+ApiCall<ChangeList> make_changes_call(const RecordQuery& query);
 ApiCall<ForwardingView> make_forwarding_call();
 ApiCall<EventPage> make_events_call(const EventQuery& query);
 

@@ -2,6 +2,7 @@
 
 #include <simdjson.h>
 
+#include "formats/api/record_schema.h"
 #include "formats/api/schema.h"
 
 namespace pomona {
@@ -79,6 +80,10 @@ Decoded<Value> parse_response_json(std::string_view text, std::string_view key) 
 
 template Decoded<ErrorBody> parse_response_json(std::string_view, std::string_view);
 template Decoded<BatchLineBody> parse_response_json(std::string_view, std::string_view);
+template Decoded<OutagePage> parse_response_json(std::string_view, std::string_view);
+template Decoded<AvailabilityReport> parse_response_json(std::string_view, std::string_view);
+template Decoded<ChangeList> parse_response_json(std::string_view, std::string_view);
+template Decoded<std::vector<DrainView>> parse_response_json(std::string_view, std::string_view);
 template Decoded<TunnelView> parse_response_json(std::string_view, std::string_view);
 template Decoded<TunnelResult> parse_response_json(std::string_view, std::string_view);
 template Decoded<PathPreview> parse_response_json(std::string_view, std::string_view);

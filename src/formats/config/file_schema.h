@@ -20,6 +20,7 @@ struct ReplicaTable {
 struct LimitsTable {
   HostLimits& host;
   std::size_t& max_tunnels;
+  std::size_t& max_change_bytes;
 };
 
 // The keys of the root table that ConfigOverrides may set.
@@ -71,6 +72,9 @@ void bind_fields(auto& binder, LimitsTable& limits) {
   binder.bind_optional("max_api_connections", limits.host.max_api_connections);
   binder.bind_optional("max_unauthenticated_connections", limits.host.max_unauthenticated_connections);
   binder.bind_optional("max_event_bytes", limits.host.max_event_bytes);
+  binder.bind_optional("max_outage_bytes", limits.host.max_outage_bytes);
+  binder.bind_optional("max_outage_age_days", limits.host.max_outage_age_days);
+  binder.bind_optional("max_change_bytes", limits.max_change_bytes);
 }
 
 void bind_fields(auto& binder, Timers& timers) {
@@ -90,7 +94,7 @@ void bind_fields(auto& binder, RestorationPolicy& restoration) {
 
 void bind_fields(auto& binder, OverrideTable& table) {
   RouterConfig& config = table.config;
-  LimitsTable limits{config.limits, config.settings.max_tunnels};
+  LimitsTable limits{config.limits, config.settings.max_tunnels, config.settings.max_change_bytes};
   binder.bind_optional("tls_group", config.tls_group);
   binder.bind_optional("log_level", config.log_level);
   binder.bind_table("limits", limits);

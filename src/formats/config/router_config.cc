@@ -96,6 +96,16 @@ std::optional<std::string> find_host_error(const RouterConfig& config) {
       return fmt::format("limits.{}: expected at least 1, found 0", key);
     }
   }
+  constexpr std::size_t kMebibyte = std::size_t{1} << 20U;
+  for (const auto& [key, value, minimum, maximum] :
+       std::to_array<std::tuple<const char*, std::size_t, std::size_t, std::size_t>>(
+           {{"max_outage_bytes", limits.max_outage_bytes, kMebibyte, kMebibyte * kMebibyte},
+            {"max_outage_age_days", limits.max_outage_age_days, 1, 36'500},
+            {"max_change_bytes", config.settings.max_change_bytes, 4096, 16 * kMebibyte}})) {
+    if (value < minimum || value > maximum) {
+      return fmt::format("limits.{}: expected {} to {}, found {}", key, minimum, maximum, value);
+    }
+  }
   for (const auto& [name, link] : config.links) {
     if (const auto error = find_link_config_error(link, config)) {
       return fmt::format("link {}: {}", name, *error);

@@ -41,6 +41,8 @@ struct HostLimits {
   std::size_t max_api_connections = 256;
   std::size_t max_unauthenticated_connections = 256;  // Link and replica connections in their handshake.
   std::size_t max_event_bytes = std::size_t{2} << 20U;
+  std::size_t max_outage_bytes = std::size_t{256} << 20U;
+  std::size_t max_outage_age_days = 400;
 
   bool operator==(const HostLimits&) const = default;
 };

@@ -18,6 +18,8 @@ namespace {
 using Values = std::vector<std::string>;
 
 constexpr std::string_view kTokenHashPrefix = "sha256:";
+constexpr std::string_view kSecretNamePrefix = "name=";
+constexpr std::size_t kMaxSecretNameLength = 64;
 
 tl::expected<void, std::string> check_mode(const std::filesystem::path& file) {
   using std::filesystem::perms;
@@ -33,19 +35,37 @@ tl::expected<void, std::string> check_mode(const std::filesystem::path& file) {
   return {};
 }
 
-tl::expected<Values, std::string> parse_secrets(const std::string& text, const std::filesystem::path& file) {
+tl::expected<Values, std::string> parse_secrets(const std::string& text, const std::filesystem::path& file,
+                                                SecretNames& names) {
   Values values;
   int line_number = 0;
   for (const absl::string_view line : absl::StrSplit(absl::StripPrefix(text, "\xEF\xBB\xBF"), '\n')) {
     ++line_number;
-    const absl::string_view value = absl::StripAsciiWhitespace(line);
-    if (value.empty() || value.front() == '#') {
+    const Values words =
+        absl::StrSplit(absl::StripAsciiWhitespace(line), absl::ByAnyChar(" \t"), absl::SkipEmpty());
+    if (words.empty() || words.front().starts_with('#')) {
       continue;
     }
-    if (value.size() < kMinSecretLength || !std::ranges::all_of(value, absl::ascii_isgraph)) {
+    const std::string& value = words.front();
+    const bool has_name = words.size() == 2 && words.back().starts_with(kSecretNamePrefix);
+    if (value.size() < kMinSecretLength || !std::ranges::all_of(value, absl::ascii_isgraph) ||
+        (words.size() > 1 && !has_name)) {
       return tl::unexpected(
-          fmt::format("{}:{}: a secret needs at least {} printable ASCII characters and no spaces",
+          fmt::format("{}:{}: a secret needs at least {} printable ASCII characters and no spaces; only "
+                      "name=USER may follow it",
                       file.string(), line_number, kMinSecretLength));
+    }
+    if (has_name) {
+      const std::string name = words.back().substr(kSecretNamePrefix.size());
+      if (name.empty() || name.size() > kMaxSecretNameLength ||
+          !std::ranges::all_of(name, absl::ascii_isgraph)) {
+        return tl::unexpected(fmt::format("{}:{}: a name needs 1 to {} printable ASCII characters",
+                                          file.string(), line_number, kMaxSecretNameLength));
+      }
+      if (names.try_emplace(value, name).first->second != name) {
+        return tl::unexpected(
+            fmt::format("{}:{}: an earlier line gives this secret another name", file.string(), line_number));
+      }
     }
     values.emplace_back(value);
   }
@@ -64,8 +84,12 @@ tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config,
        {std::pair(&config.network_key_file, &secrets.network_keys),
         std::pair(&config.api.admin_token_file, &secrets.admin_tokens),
         std::pair(&config.api.read_only_token_file, &secrets.read_only_tokens)}) {
-    auto content = file->empty() ? Values() : read_secret_file(*file);
+    SecretNames names;
+    auto content = file->empty() ? Values() : read_secret_file(*file, &names);
     if (content) {
+      if (values == &secrets.admin_tokens) {
+        secrets.admin_token_names = std::move(names);
+      }
       *values = std::move(*content);
     } else if (!previous) {
       return tl::unexpected(content.error());
@@ -91,14 +115,28 @@ tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config,
   return secrets;
 }
 
-tl::expected<Values, std::string> read_secret_file(const std::filesystem::path& file) {
+tl::expected<Values, std::string> read_secret_file(const std::filesystem::path& file, SecretNames* names) {
+  SecretNames ignored_names;
   return check_mode(file).and_then([&] { return read_file(file); }).and_then([&](const std::string& text) {
-    return parse_secrets(text, file);
+    return parse_secrets(text, file, names == nullptr ? ignored_names : *names);
   });
 }
 
 tl::expected<void, std::string> write_secret_file(const Values& values, const std::filesystem::path& file) {
   return write_file(file, fmt::format("{}\n", fmt::join(values, "\n")), FileAccess::kOwnerOnly);
+}
+
+tl::expected<void, std::string> copy_token_hashes(const std::filesystem::path& source,
+                                                  const std::filesystem::path& target) {
+  SecretNames names;
+  return read_secret_file(source, &names).and_then([&](Values lines) {
+    for (std::string& line : lines) {
+      const std::string suffix =
+          names.contains(line) ? fmt::format(" {}{}", kSecretNamePrefix, names.at(line)) : "";
+      line = (is_token_hash(line) ? line : hash_token(line)) + suffix;
+    }
+    return write_secret_file(lines, target);
+  });
 }
 
 bool is_token_hash(std::string_view value) {

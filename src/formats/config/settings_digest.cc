@@ -16,6 +16,7 @@ std::string compute_settings_digest(const RouterConfig& config) {
   covered.settings.flooding = config.settings.flooding;
   covered.settings.timers = config.settings.timers;
   covered.settings.max_tunnels = config.settings.max_tunnels;
+  covered.settings.max_change_bytes = config.settings.max_change_bytes;
   covered.settings.restoration = config.settings.restoration;
   return compute_text_digest(format_router_config(covered));
 }

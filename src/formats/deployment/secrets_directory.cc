@@ -130,15 +130,6 @@ Status update_certificates(const fs::path& directory, const DeploymentPlan& plan
   return write_file(trusted_file, *trusted_pem);
 }
 
-Status copy_token_hashes(const fs::path& source, const fs::path& target) {
-  return read_secret_file(source).and_then([&](std::vector<std::string> tokens) {
-    for (std::string& token : tokens) {
-      token = is_token_hash(token) ? token : hash_token(token);
-    }
-    return write_secret_file(tokens, target);
-  });
-}
-
 }  // namespace
 
 Status create_missing_secrets(const fs::path& directory, const DeploymentPlan& plan) {

@@ -1,1 +1,1 @@
-pomona_add_module(units DEPENDS model PRIVATE_DEPENDS absl::strings)
+pomona_add_module(units DEPENDS model PRIVATE_DEPENDS absl::strings absl::time)

@@ -370,6 +370,7 @@ HttpResponse HttpConnection::describe_parse_error(error_code error) const {
 void HttpConnection::dispatch_request(HttpRequest request) {
   // The token may have been revoked while the body arrived.
   request.access = server_->service->authorize(credentials_).value_or(Access::kNone);
+  request.user = request.access == Access::kAdmin ? server_->service->identify_user(credentials_) : "";
   request.is_memory_exhausted = is_memory_exhausted();
   request.is_abandoned = [connection = weak_from_this()] {
     const auto self = connection.lock();

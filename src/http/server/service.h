@@ -21,6 +21,7 @@ struct HttpRequest {
   std::map<std::string, std::string, std::less<>> preconditions;  // The If-* fields, by their standard name.
   std::string body;
   Access access = Access::kNone;
+  std::string user;                  // Who has sent a request with admin access.
   bool is_memory_exhausted = false;  // The server has no memory to spare for a large snapshot.
   // Whether the client has closed the connection, or its own side of it.
   std::function<bool()> is_abandoned = [] { return false; };
@@ -87,6 +88,8 @@ class HttpService {
   // Returns what the client may do, or the response that refuses it before its body is read.
   [[nodiscard]] virtual tl::expected<Access, HttpResponse> authorize(
       const Credentials& credentials) const = 0;
+  // Names the client of `credentials`, which give admin access.
+  [[nodiscard]] virtual std::string identify_user(const Credentials& /*credentials*/) const { return {}; }
   // Calls `respond` exactly once, before or after it returns. `request` lives as long as a copy of `respond`.
   virtual void handle_request(const HttpRequest& request, const ResponseHandler& respond) = 0;
   // Whether a GET of `target` is small and quick. It is then served beyond the limit of connections with a

@@ -98,7 +98,7 @@ void Channel::close_connection(const SimulatedHost& host) {
 
 void Channel::set_emulation_state(const SimulatedHost& host, EmulationState state) {
   const std::size_t end_index = get_end_index(host);
-  ends_[end_index].emulation_state = state;
+  const bool was_up = std::exchange(ends_[end_index].emulation_state, state) == EmulationState::kUp;
   for (const Connection& connection : list_connections()) {
     Direction& direction = (*connection)[end_index];
     direction.line.set_state(state);
@@ -106,7 +106,8 @@ void Channel::set_emulation_state(const SimulatedHost& host, EmulationState stat
       direction.line.drop_segments_after(TimePoint::min());
     }
     if (state == EmulationState::kSignal) {
-      post_closed(connection, end_index, "loss of signal");
+      post_closed(connection, end_index, "loss of signal",
+                  was_up ? host.read_clocks().monotonic : TimePoint::min());
     }
   }
 }
@@ -269,15 +270,20 @@ void Channel::post_datagram(const Connection& connection, std::size_t end_index,
   ends_[end_index].host->post_input(source_ + 1, deliver, preview);
 }
 
-void Channel::post_closed(const Connection& connection, std::size_t end_index, std::string_view cause) {
-  ends_[end_index].host->post_input(source_, [this, connection, end_index, cause](Router& router) {
-    if (ends_[end_index].connection == connection) {
-      std::visit(Overloaded{[&](LinkId link) { router.handle_link_closed(link, cause); },
-                            [&](const SessionId& session) { router.handle_session_closed(session); }},
-                 identity_);
-    }
-    close_end(connection, end_index);
-  });
+void Channel::post_closed(const Connection& connection, std::size_t end_index, std::string_view cause,
+                          TimePoint signal_loss_time) {
+  ends_[end_index].host->post_input(
+      source_, [this, connection, end_index, cause, signal_loss_time](Router& router) {
+        if (ends_[end_index].connection == connection) {
+          std::visit(Overloaded{[&](LinkId link) {
+                                  router.record_signal_loss(link, signal_loss_time);
+                                  router.handle_link_closed(link, cause);
+                                },
+                                [&](const SessionId& session) { router.handle_session_closed(session); }},
+                     identity_);
+        }
+        close_end(connection, end_index);
+      });
 }
 
 void Channel::set_writable(const Connection& connection, std::size_t end_index, bool is_writable) {

@@ -93,7 +93,8 @@ class Channel {
   void post_frame(const Connection& connection, std::size_t end_index, std::string bytes);
   void post_datagram(const Connection& connection, std::size_t end_index,
                      const std::shared_ptr<const std::string>& bytes);
-  void post_closed(const Connection& connection, std::size_t end_index, std::string_view cause);
+  void post_closed(const Connection& connection, std::size_t end_index, std::string_view cause,
+                   TimePoint signal_loss_time = TimePoint::min());
   void set_writable(const Connection& connection, std::size_t end_index, bool is_writable);
   void close_end(Connection connection, std::size_t end_index);
   void schedule_keepalive_probes(const Connection& connection, std::size_t lost_index);

@@ -65,6 +65,7 @@ class SimulatedHost {
   [[nodiscard]] ProcessState get_state() const { return state_; }
   [[nodiscard]] std::uint64_t get_boot_id() const { return boot_id_; }
   void edit_settings(RouterSettings settings) { settings_ = std::move(settings); }
+  [[nodiscard]] Instant read_clocks() const;
   [[nodiscard]] const RouterSettings& get_settings() const { return settings_; }
   [[nodiscard]] bool is_reconfiguring() const { return !open_reconfigurations_.empty(); }
   [[nodiscard]] std::vector<std::string> get_replica_names() const { return router_->get_replica_names(); }
@@ -81,7 +82,6 @@ class SimulatedHost {
     Preview preview;
   };
 
-  [[nodiscard]] Instant read_clocks() const;
   void schedule_slice(TimePoint time);
   void start_router(Duration start_delay);
   void hand_over();

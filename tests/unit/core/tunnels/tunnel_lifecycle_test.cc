@@ -52,7 +52,7 @@ TEST_F(TunnelLifecycleTest, RepairPublishesNoDownEventButRecordsTheOutage) {
   EXPECT_EQ(transition.from, Kind::kAwaitingRepair);
   EXPECT_EQ(transition.to, Kind::kUp);
   EXPECT_EQ(transition.outage->link, route.back());
-  EXPECT_EQ(transition.outage->failure_time, detection.wall - 200ms);
+  EXPECT_EQ(transition.outage->failure_time, detection.monotonic - 200ms);
   EXPECT_EQ(transition.outage->detection_time, detection.wall);
 }
 
@@ -81,7 +81,7 @@ TEST_F(TunnelLifecycleTest, EvidenceExpiresAndReturnsDuringTheWaitForARepair) {
 
 TEST_F(TunnelLifecycleTest, OutageOfASilentCutStartsAtTheLastEvidence) {
   lifecycle.set_confirmed(tunnel, false);
-  const UnixTime detection_time = context.now.wall;
+  const auto [detection_instant, detection_time] = context.now;
   advance_time(1s);
   await_repair();
   lifecycle.handle_active_lost(tunnel, {.reason = {ReasonCode::kLinkDown, "link bc failed"}});
@@ -89,7 +89,7 @@ TEST_F(TunnelLifecycleTest, OutageOfASilentCutStartsAtTheLastEvidence) {
   EXPECT_EQ(tunnel.state.get_kind(), Kind::kDown);
   EXPECT_TRUE(tunnel.reroute);
   const Outage& outage = *tunnel.transitions.back().outage;
-  EXPECT_EQ(outage.failure_time, detection_time - kMaxEvidenceAge);
+  EXPECT_EQ(outage.failure_time, detection_instant - kMaxEvidenceAge);
   EXPECT_EQ(outage.detection_time, detection_time);
   EXPECT_EQ(outage.link, route.back());
   EXPECT_THAT(list_history_states(), ElementsAre(true, false));
@@ -104,7 +104,7 @@ TEST_F(TunnelLifecycleTest, LostTunnelReadsDownBeforeTheBudgetAllowsItsTeardown)
   EXPECT_EQ(tunnel.state.get_kind(), Kind::kTeardownPending);
   EXPECT_EQ(table.make_view(tunnel, false).reason->code, ReasonCode::kPreempted);
   EXPECT_THAT(take_event_states(), IsEmpty());
-  const UnixTime loss_time = context.now.wall;
+  const TimePoint loss_time = context.now.monotonic;
   advance_time(1ms);
   lifecycle.take_down_lost_tunnels();
 

@@ -26,6 +26,24 @@ TEST_F(SecretFile, ListsSeveralValuesInOrder) {
               ElementsAre("0123456789abcdef", "fedcba9876543210"));
 }
 
+TEST_F(SecretFile, NameFollowsAValueAndItsHash) {
+  ASSERT_TRUE(write_and_read({"0123456789abcdef\tname=ops@example.com\r", "fedcba9876543210"}));
+  ASSERT_TRUE(copy_token_hashes(file, file));
+  SecretNames names;
+
+  EXPECT_EQ(read_secret_file(file, &names).value().size(), 2);
+  EXPECT_EQ(names, (SecretNames{{hash_token("0123456789abcdef"), "ops@example.com"}}));
+}
+
+TEST_F(SecretFile, RefusesAnyOtherSuffixAndTwoNames) {
+  for (const char* suffix : {" ops", " name=", " name=two words"}) {
+    EXPECT_THAT(write_and_read({std::string("0123456789abcdef") + suffix}).error(), HasSubstr(":1: "))
+        << suffix;
+  }
+  EXPECT_THAT(write_and_read({"0123456789abcdef name=a", "0123456789abcdef name=b"}).error(),
+              HasSubstr("another name"));
+}
+
 TEST_F(SecretFile, RefusesAModeWiderThan0600) {
   ASSERT_TRUE(write_and_read({generate_secret()}));
   std::filesystem::permissions(file, std::filesystem::perms::group_read, std::filesystem::perm_options::add);

@@ -1,0 +1,38 @@
+// The options and the output that the record commands share.
+#pragma once
+
+#include "cli/common/router_query.h"
+
+namespace pomona {
+
+struct RecordOptions {
+  RecordQuery query;  // Without the name.
+  std::string tunnel;
+  std::string head_end;
+  bool prints_csv = false;
+};
+
+enum class FailureFilters : std::uint8_t { kOmit, kInclude };
+
+void add_record_options(CLI::App& command, RecordOptions& options, FailureFilters failure_filters);
+
+struct RecordSelection {
+  RecordQuery query;
+  std::vector<std::string> routers;
+};
+
+RecordSelection select_records(Application& application, const RecordOptions& options);
+
+// Follows the query. It adds the routers that the inventory lacks to `unanswered`. If the answer is empty, it
+// throws for a tunnel, a customer, a link or an SRLG that no router knows, so a typing error is not good
+// news.
+void check_selection(Application& application, const RecordSelection& selection, bool is_empty,
+                     RouterErrors& unanswered);
+
+// Prints the array `rows` as a table or as CSV, which has ISO 8601 times, seconds and Mbit/s. A key that ends
+// in
+// "_us" is a length of time.
+void print_records(const RecordOptions& options, const Json& rows, const std::vector<Column>& table_columns,
+                   const std::vector<std::string>& csv_keys);
+
+}  // namespace pomona

@@ -1,0 +1,41 @@
+// When this router's links have last failed. Its topology record tells the head-ends, for their outage
+// records.
+#pragma once
+
+#include <vector>
+
+#include "core/model/link_loss.h"
+
+namespace pomona {
+
+class LinkLossLog {
+ public:
+  // The link worked until `time`, and the end of its adjacency follows.
+  void record_signal_loss(LinkId link, TimePoint time) { signal_loss_ = {link, time}; }
+
+  // The link has worked in both directions at or after `echo_time`.
+  void record_loss(LinkId link, TimePoint echo_time, Instant now) {
+    const TimePoint failure_time =
+        signal_loss_.first == link ? std::max(echo_time, signal_loss_.second) : echo_time;
+    // Only a new loss drops the old ones, so that their expiry originates no record.
+    std::erase_if(losses_, [&](const LinkLoss& loss) {
+      return std::chrono::abs(now.wall - loss.detection_time) > kMinRetention;
+    });
+    if (losses_.size() == kMaxLossCount) {
+      losses_.erase(losses_.begin());
+    }
+    losses_.push_back({link, now.wall - std::max(now.monotonic - failure_time, Duration{}), now.wall});
+  }
+
+  [[nodiscard]] const std::vector<LinkLoss>& get_recent_losses() const { return losses_; }
+
+ private:
+  // A head-end reads a loss within 7 s of it.
+  static constexpr Duration kMinRetention = std::chrono::seconds(10);
+  static constexpr std::size_t kMaxLossCount = 64;
+
+  std::pair<LinkId, TimePoint> signal_loss_;
+  std::vector<LinkLoss> losses_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,57 @@
+// What a head-end hands to its host for the outage file. The host asks for it, so no failure waits for it.
+#pragma once
+
+#include "core/model/views.h"
+
+namespace pomona {
+
+// A tunnel's existence or customer has changed.
+struct TunnelPeriodUpdate {
+  enum class Kind : std::uint8_t {
+    kLoaded,   // It existed before the session.
+    kStarted,  // It is new, or has a new customer.
+    kEnded,
+  };
+
+  Kind kind = Kind::kStarted;
+  std::string name;
+  std::string customer;
+  UnixTime time;
+};
+
+// Replaces the earlier updates of the same `number`.
+struct OutageUpdate {
+  std::uint64_t number = 0;
+  std::string name;
+  std::string customer;
+  Mbps bandwidth_mbps = 0;
+  UnixTime start;
+  std::optional<UnixTime> end;
+  ChangeCause cause = ChangeCause::kLinkFailure;
+  std::vector<std::string> links;
+  std::vector<std::string> srlgs;
+  std::string message;
+  bool precedes_session =
+      false;                  // The tunnel was down at the session's start. Only the file knows since when.
+  bool is_settled = false;    // Only the end may still change.
+  bool is_withdrawn = false;  // The path has not failed after all.
+};
+
+// A session is a run of batches without a loss. Each start of the router begins one.
+struct OutageSession {
+  UnixTime start;
+  // Records from before the session were lost. Otherwise the router did not run since its last record.
+  bool follows_gap = false;
+};
+
+// A pass is a run of batches that hands over everything that was known at its first one.
+struct OutageBatch {
+  Instant now;
+  std::optional<OutageSession> session;  // In the first batch of one.
+  std::vector<TunnelPeriodUpdate> periods;
+  std::vector<OutageUpdate> outages;
+  // In the last batch of a pass: no outage that a later batch adds starts before this time.
+  std::optional<TimePoint> recorded_until;
+};
+
+}  // namespace pomona

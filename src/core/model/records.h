@@ -1,0 +1,107 @@
+// The records of the past that operators query: outages, availability and changes. See docs/records.md.
+#pragma once
+
+#include "core/model/requests.h"
+
+namespace pomona {
+
+// An empty text selects everything.
+struct RecordQuery {
+  UnixTime from;
+  UnixTime to = UnixTime::max();
+  std::string name;
+  std::string customer;
+  std::string link;
+  std::string srlg;
+  std::size_t limit = 0;  // Only this many of the latest records. 0 is the endpoint's maximum.
+  std::string cursor;     // The `next_cursor` of the previous page.
+};
+
+inline constexpr std::size_t kMaxOutagesPerPage = 10'000;
+
+struct OutageView {
+  std::int64_t id = 0;  // Unique in the head-end's outage file.
+  std::string head_end;
+  std::string name;
+  std::string customer;
+  Mbps bandwidth_mbps = 0;
+  UnixTime start;
+  std::optional<UnixTime> end;
+  std::string cause;
+  std::vector<std::string> links;  // Of the path, which failed.
+  std::vector<std::string> srlgs;  // Of `links`.
+  std::string message;
+};
+
+struct UnixInterval {
+  UnixTime start;
+  UnixTime end;
+};
+
+struct OutagePage {
+  std::vector<OutageView> outages;  // The latest end first.
+  std::string next_cursor;          // Empty on the last page.
+  // The parts of the queried time in which a selected tunnel may have existed without a record.
+  std::vector<UnixInterval> unknown_periods;
+  bool has_tunnel = false;  // Whether any tunnel, past or present, has the queried name and customer.
+};
+
+// The part of the queried time in which a tunnel existed and had one customer.
+struct AvailabilityView {
+  std::string head_end;
+  std::string name;
+  std::string customer;
+  Duration service_time{};
+  Duration downtime{};
+  Duration unknown_time{};
+  std::uint64_t outage_count = 0;
+  Duration longest_outage{};
+  bool is_deleted = false;
+};
+
+struct AvailabilityReport {
+  std::vector<AvailabilityView> tunnels;
+  UnixTime complete_since;  // A tunnel that was deleted earlier has left no record.
+};
+
+enum class ChangeAction : std::uint8_t { kCreate, kUpdate, kDelete, kDrain, kUndrain };
+
+constexpr auto get_enum_names(ChangeAction /*tag*/) {
+  return std::to_array<std::string_view>({"create", "update", "delete", "drain", "undrain"});
+}
+
+inline constexpr std::size_t kMaxReasonBytes = 1024;
+
+struct ChangeView {
+  UnixTime time;
+  std::string user;
+  std::string head_end;  // The router that has saved the change.
+  ChangeAction action = ChangeAction::kUpdate;
+  std::string name;  // Of the tunnel, or of the drained element.
+  std::optional<DrainKind> drain_kind;
+  std::optional<TunnelSpec> before;
+  std::optional<TunnelSpec> after;
+  std::string reason;
+};
+
+struct ChangeList {
+  std::vector<ChangeView> changes;  // In the order of their commits.
+  // Set if the size limit has dropped earlier changes, which the query would have covered.
+  std::optional<UnixTime> complete_since;
+};
+
+// The committed segments, oldest first, each an encoded wire::SavedChanges.
+struct ChangeSegments {
+  std::vector<std::string> segments;
+  bool has_dropped_segments = false;
+};
+
+// A saved drain. The other fields are absent if it was saved by a release without change records.
+struct DrainView {
+  Drain drain;
+  std::optional<UnixTime> time;
+  std::string user;
+  std::string reason;
+};
+
+}  // namespace pomona

@@ -1,0 +1,43 @@
+// The part of Router that serves its records.
+#include "core/router/router_modules.h"
+
+namespace pomona {
+
+tl::expected<OutageBatch, CommandError> Router::take_outage_batch(bool restarts_session) {
+  modules_->report_evidence();
+  if (auto error = modules_->find_read_error()) {
+    return tl::unexpected(std::move(*error));
+  }
+  OutageRecorder& outages = modules_->head_end.get_outages();
+  if (restarts_session) {
+    outages.restart_session();
+  }
+  const TimePoint now = modules_->context.now.monotonic;
+  return outages.take_batch(
+      {.get_topology_record = std::bind_front(&LinkState::get_topology_body, &modules_->link_state),
+       .oldest_evidence =
+           std::max(modules_->signaling.get_evidence().get_change_time(), now) - kMaxEvidenceAge,
+       .was_disk_outdated = modules_->log.was_disk_outdated()});
+}
+
+tl::expected<ChangeSegments, CommandError> Router::get_change_segments() const {
+  if (auto error = modules_->find_read_error()) {
+    return tl::unexpected(std::move(*error));
+  }
+  return copy_change_segments(modules_->log.get_entries());
+}
+
+DrainView Router::describe_drain(const Drain& drain) const {
+  return modules_->drains.describe_drain(drain);
+}
+
+void Router::record_signal_loss(LinkId link, TimePoint time) {
+  modules_->link_state.record_signal_loss(link, time);
+}
+
+TimePoint Router::get_last_failure_time() const {
+  return std::max({modules_->context.overload.get_repair_window_end(), modules_->ted.get_last_failure_time(),
+                   modules_->head_end.get_outages().get_last_detection_time()});
+}
+
+}  // namespace pomona

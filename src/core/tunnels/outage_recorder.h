@@ -1,0 +1,80 @@
+// Derives the outages of a head-end's tunnels from their transitions. A transition costs a few copies, and
+// everything else waits for the host. See journal/outage-records.md.
+#pragma once
+
+#include <deque>
+
+#include "core/model/outage_batch.h"
+#include "core/tunnels/head_end_part.h"
+
+namespace pomona {
+
+// What a pass needs to know of the rest of the router.
+struct OutageSources {
+  std::function<const std::string&(RouterId)> get_topology_record;  // Its body, or an empty one.
+  TimePoint oldest_evidence;  // No tunnel that reads up has older evidence.
+  bool was_disk_outdated = false;
+};
+
+class OutageRecorder : HeadEndPart {
+ public:
+  explicit OutageRecorder(const HeadEndPart& part);
+
+  // `tunnel` has just made `transition`.
+  void record_transition(const Tunnel& tunnel, const TunnelTransition& transition);
+
+  // Returns the next batch of the running pass, or the first of a new one.
+  [[nodiscard]] OutageBatch take_batch(const OutageSources& sources);
+  // Drops what has ended, and starts a session that follows a gap. The host calls it after it has lost a
+  // batch.
+  void restart_session();
+  [[nodiscard]] TimePoint get_last_detection_time() const { return last_detection_time_; }
+
+ private:
+  class RecordCache;
+
+  struct TrackedTunnel {
+    std::string name;
+    std::string customer;
+    Route route;                      // Since `up_since`. Empty during an outage.
+    TimePoint up_since;               // Earlier time belongs to another route, or to another outage.
+    std::uint64_t outage_number = 0;  // Of the outage that lasts, or 0.
+  };
+
+  struct PendingOutage {
+    OutageUpdate update;
+    Route route;
+    std::optional<LinkId> failed_link;
+    TimePoint up_since;
+    TimePoint evidence_time;  // Every link of `route` has worked at or after it.
+    TimePoint detection_time;
+    TimePoint link_failure_time = kNever;  // The earliest of a link of `route`, once a record has told it.
+    TimePoint start;
+    TimePoint end = kNever;
+    bool is_suspected = false;  // The tunnel left `route` without a notice, which may have been on its way.
+    bool is_queued = false;
+  };
+
+  void record_period(TrackedTunnel& tracked, const Tunnel& tunnel, const TunnelTransition& transition);
+  PendingOutage& add_outage(TrackedTunnel& tracked, const Tunnel& tunnel);
+  void update_outage(TrackedTunnel& tracked, const Tunnel& tunnel, const TunnelTransition& transition);
+  void end_outage(PendingOutage& outage);
+  void queue_outage(PendingOutage& outage);
+  // Sets the start, the links and the SRLGs from the losses that the routers of the route have advertised.
+  void locate_failure(PendingOutage& outage, RecordCache& records) const;
+  void append_update(std::uint64_t number, RecordCache& records, OutageBatch& batch);
+
+  absl::flat_hash_map<TunnelId, TrackedTunnel> tunnels_;
+  std::map<std::uint64_t, PendingOutage> outages_;  // Those that last, or that the host still lacks.
+  std::deque<TunnelPeriodUpdate> periods_;
+  std::deque<std::uint64_t> queued_numbers_;
+  std::optional<OutageSession> new_session_;
+  // What remains of the running pass, and what it will claim.
+  std::size_t pass_period_count_ = 0;
+  std::size_t pass_outage_count_ = 0;
+  TimePoint pass_recorded_until_;
+  std::uint64_t last_number_ = 0;
+  TimePoint last_detection_time_ = TimePoint::min();
+};
+
+}  // namespace pomona

@@ -1,0 +1,24 @@
+// The files in which a head-end keeps its outages. docs/records.md describes their format.
+#pragma once
+
+#include <string_view>
+
+#include "core/model/units.h"
+
+namespace pomona {
+
+inline constexpr std::string_view kOutageFileName = "outages.db";
+inline constexpr std::string_view kHeartbeatFileName = "outages.heartbeat";
+
+// The end of a row that lasts.
+inline constexpr std::int64_t kOpenEnd = INT64_MAX;
+
+constexpr std::int64_t to_unix_us(UnixTime time) {
+  return time.time_since_epoch().count();
+}
+
+constexpr UnixTime from_unix_us(std::int64_t unix_us) {
+  return UnixTime(Duration(unix_us));
+}
+
+}  // namespace pomona

@@ -1,0 +1,25 @@
+// Answers queries from a head-end's outage file, on any thread and beside its writer.
+#pragma once
+
+#include <filesystem>
+#include <tl/expected.hpp>
+
+#include "core/model/commands.h"
+#include "core/model/records.h"
+
+namespace pomona {
+
+struct OutageSource {
+  std::filesystem::path data_directory;
+  std::string head_end;
+  UnixTime now;  // Of the last pass that the file has.
+  Duration max_age{};
+};
+
+// Selects the outages that overlap the queried time.
+tl::expected<OutagePage, CommandError> read_outages(const OutageSource& source, const RecordQuery& query);
+// With a link or an SRLG, it counts only their outages, and lists only the tunnels that had one.
+tl::expected<AvailabilityReport, CommandError> read_availability(const OutageSource& source,
+                                                                 const RecordQuery& query);
+
+}  // namespace pomona

@@ -1,0 +1,94 @@
+// Writes the batches of a head-end's OutageRecorder to its outage file, and joins them to those of earlier
+// starts.
+#pragma once
+
+#include <map>
+#include <tl/expected.hpp>
+
+#include "core/model/outage_batch.h"
+#include "daemon/outages/heartbeat_file.h"
+#include "daemon/storage/sqlite_connection.h"
+
+namespace pomona {
+
+struct OutageLimits {
+  Duration max_age = std::chrono::days(400);
+  std::size_t max_bytes = SIZE_MAX;
+};
+
+// Of one OutageStore. An outage counts once its start is final, and its time as it passes.
+struct OutageTotals {
+  std::uint64_t outage_count = 0;
+  Duration outage_time{};
+};
+
+// One thread at a time may use it. It opens its files at the first batch, and replaces a corrupt outage file.
+class OutageStore {
+ public:
+  // `clock_id` is equal for the processes whose monotonic clocks are.
+  OutageStore(std::filesystem::path data_directory, std::uint64_t clock_id);
+
+  // After a failure, each batch fails until one starts a session. The time between is recorded as unknown.
+  tl::expected<void, std::string> write_batch(const OutageBatch& batch, const OutageLimits& limits);
+  [[nodiscard]] const OutageTotals& get_totals() const { return totals_; }
+
+ private:
+  // The row of an outage that a later batch may change.
+  struct OpenOutage {
+    std::int64_t id = 0;
+    UnixTime start;  // Of the part that `totals_` counts.
+    std::optional<Duration> counted_time;
+    bool is_inherited = false;
+  };
+
+  // A row that an earlier session has left open, and that this one has not mentioned yet.
+  struct InheritedPeriod {
+    std::int64_t id = 0;
+    std::string customer;
+  };
+
+  struct Session {
+    UnixTime loaded_since;  // The start of the period of a loaded tunnel that the file lacks.
+    UnixTime down_since;    // The start of the outages that precede the session.
+    std::map<std::string, InheritedPeriod> inherited_periods;
+    std::map<std::string, std::int64_t> inherited_outages;
+    std::map<std::uint64_t, OpenOutage> outages;  // By OutageUpdate::number.
+  };
+
+  void apply_batch(const OutageBatch& batch, const OutageLimits& limits);
+  void handle_failure(const std::exception& error, const OutageBatch& batch);
+  void open_files();
+  // Opens a transaction unless one is open. `sql` is a string literal.
+  void run_sql(const char* sql, std::initializer_list<SqliteStatement::Parameter> parameters);
+  // Returns the first column of the first row, or 0.
+  std::int64_t query_integer(const char* sql,
+                             std::initializer_list<SqliteStatement::Parameter> parameters = {});
+
+  void start_session(const OutageSession& session, Instant now);
+  void add_unknown_period(std::int64_t start_unix_us, std::int64_t end_unix_us);
+  void follow_clock(Instant now);
+  void write_period(const TunnelPeriodUpdate& period);
+  void write_outage(const OutageUpdate& update);
+  OpenOutage insert_outage(const OutageUpdate& update);
+  void count_outage(OpenOutage& outage, UnixTime until);
+  void finish_pass(UnixTime recorded_until);
+  void enforce_limits(Instant now, const OutageLimits& limits);
+  void delete_records(std::int64_t until_unix_us);
+
+  std::filesystem::path data_directory_;
+  std::uint64_t clock_id_;
+  std::optional<HeartbeatFile> heartbeat_file_;
+  std::optional<Heartbeat> heartbeat_;
+  std::optional<SqliteConnection> connection_;
+  std::map<const char*, SqliteStatement> statements_;  // By the address of their text.
+  bool has_transaction_ = false;
+  std::optional<Session> session_;
+  std::string error_;  // Why there is no session.
+  // The last record, if the clock was behind it at the start. The time from then is unknown once it has
+  // caught up.
+  std::optional<std::int64_t> overtaken_unix_us_;
+  TimePoint next_expiry_time_;
+  OutageTotals totals_;
+};
+
+}  // namespace pomona

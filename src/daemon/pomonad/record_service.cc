@@ -1,0 +1,220 @@
+#include "daemon/pomonad/record_service.h"
+
+#include <fmt/core.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "core/model/evidence_limits.h"
+#include "core/tunnels/change_query.h"
+#include "formats/files/files.h"
+
+namespace pomona {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A crash's outage starts at the last heartbeat's time, at most 5 s early. The rest of that is for the write.
+constexpr Duration kMaxHeartbeatAge = milliseconds(4800);
+// A failure postpones a pass by this much, which leaves the cores to the repairs.
+constexpr Duration kFailureQuietTime = milliseconds(400);
+// A pass that is due within this time shares the wake-up of a slice.
+constexpr Duration kPassSlack = milliseconds(200);
+// Between passes for queries, and between attempts while the router is not ready or the disk is busy.
+constexpr Duration kPassRetryInterval = milliseconds(50);
+constexpr Duration kUnreadyRetryInterval = milliseconds(500);
+constexpr Duration kWriterTimeout = std::chrono::seconds(4);
+
+std::uint64_t identify_monotonic_clock() {
+  const std::string boot_id = read_file("/proc/sys/kernel/random/boot_id").value_or("");
+  // Without an identity, no two processes share their clock.
+  return to_integer(make_group_id(
+             boot_id.empty() ? std::to_string(read_wall_clock().time_since_epoch().count()) : boot_id)) +
+         static_cast<std::uint32_t>(read_clock_id());
+}
+
+CommandError make_writer_timeout() {
+  return {ErrorCode::kStorageFailure,
+          fmt::format("the disk has completed no write of the outage file for {} s",
+                      kWriterTimeout / std::chrono::seconds(1))};
+}
+
+template <typename Result>
+std::shared_future<Result> make_ready_future(Result result) {
+  std::promise<Result> promise;
+  promise.set_value(std::move(result));
+  return promise.get_future();
+}
+
+// The step may be copied, and a result is large.
+template <typename Handler, typename Result>
+std::function<void()> bind_result(const Handler& handler, Result result) {
+  return [handler, shared = std::make_shared<Result>(std::move(result))] { handler(std::move(*shared)); };
+}
+
+}  // namespace
+
+RecordService::RecordService(boost::asio::io_context& io, RouterHost& host, const RouterConfig& config,
+                             Log& log)
+    : host_(host),
+      config_(config),
+      log_(log),
+      store_(config.data_directory, identify_monotonic_clock()),
+      reader_(io) {}
+
+RecordService::~RecordService() {
+  waiting_queries_.clear();
+  pass_queries_.clear();
+  // The running pass lacks what has happened since its start.
+  for (int pass_count = is_pass_running_ ? 2 : 1; pass_count > 0 && !submit_next_batch(/*is_last=*/true);) {
+    pass_count -= is_pass_running_ ? 0 : 1;
+  }
+  if (writer_) {
+    writer_->join();
+  }
+}
+
+TimePoint RecordService::get_next_deadline() const {
+  return waiting_queries_.empty() ? due_time_ : std::min(due_time_, earliest_time_);
+}
+
+void RecordService::run_due_work() {
+  const TimePoint now = read_monotonic_clock();
+  if (now < earliest_time_ || (now + kPassSlack < due_time_ && waiting_queries_.empty())) {
+    return;
+  }
+  const auto postpone = [this](TimePoint time) {
+    earliest_time_ = time;
+    due_time_ = std::max(due_time_, time);
+  };
+  const auto fail_queries = [this](CommandError error) {
+    std::ranges::move(std::exchange(waiting_queries_, {}), std::back_inserter(pass_queries_));
+    answer_queries(make_ready_future<PassResult>(tl::unexpected(std::move(error))));
+  };
+  const TimePoint quiet_end = host_.get_router().get_last_failure_time() + kFailureQuietTime;
+  if (const TimePoint time = std::min(quiet_end, recorded_until_ + kMaxHeartbeatAge); now < time) {
+    postpone(time);
+  } else if (!is_pass_running_ && writer_state_.batch_count > 0) {
+    postpone(now + kPassRetryInterval);
+    if (!waiting_queries_.empty() && now >= query_deadline_) {
+      fail_queries(make_writer_timeout());
+    }
+  } else if (std::optional<CommandError> error = submit_next_batch()) {
+    postpone(now + kPassRetryInterval);
+    due_time_ = now + kUnreadyRetryInterval;
+    recorded_until_ = now - kMaxEvidenceAge;  // So that a failure postpones the first pass too.
+    fail_queries(std::move(*error));
+  }
+}
+
+std::optional<CommandError> RecordService::submit_next_batch(bool is_last) {
+  const bool restarts_session = !is_pass_running_ && writer_state_.has_failed.exchange(false);
+  if (restarts_session) {
+    const std::scoped_lock lock(writer_state_.mutex);
+    log_.write_entry(LogLevel::kError, "outages_not_recorded", writer_state_.last_error);
+  }
+  const auto take_batch = [&](Router& router) { return router.take_outage_batch(restarts_session); };
+  // A router that has handed its state over must run no further slice.
+  auto batch = is_last ? take_batch(host_.get_router()) : host_.run_query(take_batch);
+  if (!batch) {
+    is_pass_running_ = false;
+    return batch.error();
+  }
+  if (!std::exchange(is_pass_running_, !batch->recorded_until)) {
+    pass_queries_ = std::exchange(waiting_queries_, {});
+  }
+  due_time_ = earliest_time_ = batch->now.monotonic;
+  if (batch->recorded_until) {
+    recorded_until_ = *batch->recorded_until;
+    due_time_ = recorded_until_ + kMaxHeartbeatAge - kFailureQuietTime;
+    earliest_time_ += kPassRetryInterval;
+  }
+  const OutageLimits limits{std::chrono::days(config_.limits.max_outage_age_days),
+                            config_.limits.max_outage_bytes};
+  const auto result = std::make_shared<std::promise<PassResult>>();
+  if (!is_pass_running_) {
+    answer_queries(result->get_future());
+  }
+  if (!writer_) {
+    writer_ = std::make_unique<boost::asio::thread_pool>(1);
+  }
+  ++writer_state_.batch_count;
+  OutageSource source{config_.data_directory, config_.settings.name, batch->now.wall, limits.max_age};
+  boost::asio::post(*writer_, [this, result, limits, source = std::move(source), batch = std::move(*batch)] {
+    result->set_value(write_batch(batch, limits).map([&] { return source; }));
+    --writer_state_.batch_count;
+  });
+  return std::nullopt;
+}
+
+tl::expected<void, CommandError> RecordService::write_batch(const OutageBatch& batch,
+                                                            const OutageLimits& limits) {
+  const auto written = store_.write_batch(batch, limits);
+  writer_state_.outage_count = store_.get_totals().outage_count;
+  writer_state_.outage_us = store_.get_totals().outage_time.count();
+  if (written) {
+    return {};
+  }
+  const std::scoped_lock lock(writer_state_.mutex);
+  writer_state_.last_error = written.error();
+  ++writer_state_.failure_count;
+  writer_state_.has_failed = true;
+  return make_error(ErrorCode::kStorageFailure, written.error());
+}
+
+void RecordService::add_counters(Counters& counters) const {
+  counters.insert({{"outages", writer_state_.outage_count},
+                   {"outage_us", writer_state_.outage_us},
+                   {"outage_write_failures", writer_state_.failure_count}});
+}
+
+void RecordService::submit_query(Query query) {
+  if (waiting_queries_.empty()) {
+    query_deadline_ = read_monotonic_clock() + kWriterTimeout;
+  }
+  waiting_queries_.push_back(std::move(query));
+}
+
+void RecordService::answer_queries(const std::shared_future<PassResult>& result) {
+  const auto deadline = std::chrono::steady_clock::now() + kWriterTimeout;
+  for (Query& query : std::exchange(pass_queries_, {})) {
+    reader_.submit_job([result, deadline, query = std::move(query)] {
+      return query(result.wait_until(deadline) == std::future_status::ready
+                       ? result.get()
+                       : tl::unexpected(make_writer_timeout()));
+    });
+  }
+}
+
+void RecordService::query_outages(RecordQuery query, Handler<OutagePage> handle_result) {
+  submit_query([query = std::move(query), handler = std::move(handle_result)](const PassResult& pass) {
+    return bind_result(
+        handler, pass.and_then([&](const OutageSource& source) { return read_outages(source, query); }));
+  });
+}
+
+void RecordService::query_availability(RecordQuery query, Handler<AvailabilityReport> handle_result) {
+  submit_query([query = std::move(query), handler = std::move(handle_result)](const PassResult& pass) {
+    return bind_result(
+        handler, pass.and_then([&](const OutageSource& source) { return read_availability(source, query); }));
+  });
+}
+
+void RecordService::query_changes(RecordQuery query, Handler<ChangeList> handle_result) {
+  auto saved = host_.run_query(std::mem_fn(&Router::get_change_segments));
+  reader_.submit_job([router = config_.settings.name, saved = std::move(saved), query = std::move(query),
+                      handler = std::move(handle_result)] {
+    return bind_result(handler, saved.map([&](const ChangeSegments& segments) {
+      return select_changes(router, segments, query);
+    }));
+  });
+}
+
+std::vector<DrainView> RecordService::describe_drains(const std::vector<Drain>& drains) {
+  std::vector<DrainView> views;
+  std::ranges::transform(drains, std::back_inserter(views),
+                         std::bind_front(&Router::describe_drain, &host_.get_router()));
+  return views;
+}
+
+}  // namespace pomona

@@ -1,0 +1,75 @@
+// Moves a head-end's outages from the router to their file, and answers the queries of records.
+//
+// A pass hands over what the router has recorded, and ends with a heartbeat. Passes are as rare as the bound
+// on the start of a crash's outage permits, and none starts just after a failure, even for a query.
+#pragma once
+
+#include <future>
+
+#include "daemon/http/background_worker.h"
+#include "daemon/outages/outage_reader.h"
+#include "daemon/outages/outage_store.h"
+#include "daemon/pomonad/log.h"
+#include "daemon/pomonad/router_host.h"
+#include "formats/config/router_config.h"
+
+namespace pomona {
+
+class RecordService final : public RecordBackend {
+ public:
+  // `config` may change between calls.
+  RecordService(boost::asio::io_context& io, RouterHost& host, const RouterConfig& config, Log& log);
+  // Makes a last pass, and waits for it.
+  ~RecordService() override;
+  RecordService(const RecordService&) = delete;
+  RecordService& operator=(const RecordService&) = delete;
+
+  // Call it after each slice.
+  void run_due_work();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  void add_counters(Counters& counters) const;
+
+  void query_outages(RecordQuery query, Handler<OutagePage> handle_result) override;
+  void query_availability(RecordQuery query, Handler<AvailabilityReport> handle_result) override;
+  void query_changes(RecordQuery query, Handler<ChangeList> handle_result) override;
+  std::vector<DrainView> describe_drains(const std::vector<Drain>& drains) override;
+
+ private:
+  using PassResult = tl::expected<OutageSource, CommandError>;
+  // Runs off the event loop, and returns the step that follows on it.
+  using Query = std::function<std::function<void()>(const PassResult&)>;
+
+  // What the writer's thread tells the event loop.
+  struct WriterState {
+    std::atomic<int> batch_count = 0;  // Submitted and not yet written.
+    std::atomic<bool> has_failed = false;
+    std::atomic<std::uint64_t> failure_count = 0;
+    std::atomic<std::uint64_t> outage_count = 0;
+    std::atomic<std::int64_t> outage_us = 0;
+    std::mutex mutex;
+    std::string last_error;
+  };
+
+  void submit_query(Query query);
+  void answer_queries(const std::shared_future<PassResult>& result);
+  // Returns why the router has no batch, if so.
+  std::optional<CommandError> submit_next_batch(bool is_last = false);
+  tl::expected<void, CommandError> write_batch(const OutageBatch& batch, const OutageLimits& limits);
+
+  RouterHost& host_;
+  const RouterConfig& config_;
+  Log& log_;
+  TimePoint recorded_until_;  // By the last pass.
+  TimePoint due_time_;        // Of the next batch.
+  TimePoint earliest_time_;   // Of the next batch, for a query.
+  bool is_pass_running_ = false;
+  std::vector<Query> waiting_queries_;
+  std::vector<Query> pass_queries_;  // They arrived before the running pass started.
+  TimePoint query_deadline_ = kNever;
+  WriterState writer_state_;
+  OutageStore store_;  // Only the writer's thread uses it.
+  std::unique_ptr<boost::asio::thread_pool> writer_;
+  BackgroundWorker reader_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,171 @@
+"""Outages, availability and changes on real processes, through the command line."""
+import csv
+import io
+import time
+import tomllib
+
+import pytest
+
+from lab_harness import make_link, make_ring, make_topology, wait_until
+
+FORMULA = "=1+1"
+
+
+def read_time_us():
+    return time.time_ns() // 1000
+
+
+def list_outages(lab, *arguments):
+    return lab.run_json("outages", *arguments)["outages"]
+
+
+def read_availability(lab, since_us, *arguments):
+    return lab.run_json("availability", "--from", since_us, "--to", "now", *arguments)["tunnels"]
+
+
+def restart_router(lab, router, *arguments):
+    lab.run("lab", "kill", router)
+    lab.run("lab", "start", router, *arguments)
+    lab.wait_until_ready(router)
+    wait_until(lambda: lab.fetch(router, "status")["down_tunnel_count"] == 0)
+
+
+@pytest.fixture
+def lab(create_lab):
+    """A ring in which r0/video takes the SRLG duct, and r3/idle does not."""
+    topology = make_ring()
+    topology["links"][0]["srlgs"] = ["duct"]
+    lab = create_lab(topology)
+    lab.add_tunnel("r0", "video", "r1", 1000, customer=FORMULA)
+    lab.add_tunnel("r3", "idle", "r2", 1000, customer="Bank")
+    return lab
+
+
+def cut_duct(lab):
+    """Return a time before the cut and that of the repair."""
+    cut_time_us = read_time_us()
+    lab.run("lab", "cut", "duct")
+    wait_until(lambda: len(lab.fetch("r0", "tunnels/video")["path"]) == 3)
+    return cut_time_us, lab.fetch("r0", "tunnels/video")["path_changed_unix_us"]
+
+
+@pytest.mark.sanitized
+def test_an_outage_outlasts_a_restart_and_the_deletion_and_each_filter_finds_it(lab):
+    cut_time_us, repair_time_us = cut_duct(lab)
+    [outage] = list_outages(lab)
+    assert outage.items() >= {"head_end": "r0", "name": "video", "cause": "link_failure", "links": ["r0_r1"],
+                              "end_unix_us": repair_time_us}.items()
+    assert cut_time_us - 500_000 < outage["start_unix_us"] < repair_time_us
+    wait_until(lambda: "\npomona_outages_total 1\n" in lab.call_api("r0", "GET", "/metrics")[1])
+    assert lab.fetch("r0", "status")["counters"]["outage_us"] == outage["duration_us"]
+
+    restart_router(lab, "r0")
+    lab.run("tunnel", "delete", "r0/video")
+    assert [row["cause"] for row in list_outages(lab, "video")] == ["link_failure", "head_end_down"]
+    assert list_outages(lab, "--srlg", "duct") == list_outages(lab, "--link", "r0_r1") == [outage]
+    assert list_outages(lab, "--customer", "bank") == list_outages(lab, "--since", "now") == []
+    assert [row["tunnel_count"] for row in lab.run_json("outages", "--by-failure")["failures"]] == [1, 1]
+
+    [video] = read_availability(lab, "1h", "--customer", FORMULA)
+    assert (video["outage_count"], video["unknown_us"], video["deleted"]) == (2, 0, True)
+    assert video["downtime_us"] == sum(row["duration_us"] for row in list_outages(lab, "r0/video"))
+    table = lab.run("availability", "--month", time.strftime("%Y-%m", time.gmtime()), "--csv").stdout
+    rows = {row["name"]: row for row in csv.DictReader(io.StringIO(table))}
+    assert rows["video"]["customer"] == "'" + FORMULA
+    assert float(rows["video"]["downtime_s"]) == video["downtime_us"] / 1e6
+    assert float(rows["idle"]["availability_percent"]) == 100
+    assert "'" + FORMULA in lab.run("outages", "--csv").stdout
+
+
+def test_a_crash_directly_after_a_cut_leaves_no_uptime_and_starts_at_most_5_s_early(lab):
+    time.sleep(6)
+    cut_time_us, _ = cut_duct(lab)
+    crash_time_us = read_time_us()
+    restart_router(lab, "r0")
+    outages = list_outages(lab, "r0/video")
+    assert crash_time_us - 5_000_000 < outages[0]["start_unix_us"] < crash_time_us
+    assert outages[0]["start_unix_us"] < cut_time_us or outages[0]["cause"] == "link_failure"
+    assert outages[-1]["cause"] == "head_end_down" and outages[-1]["end_unix_us"] > crash_time_us
+
+
+def test_an_announced_restart_is_neither_an_outage_nor_unknown(lab):
+    cut_duct(lab)
+    lab.run("router", "restart", "--all")
+    assert [(row["name"], row["cause"]) for row in list_outages(lab)] == [("video", "link_failure")]
+    assert [row["unknown_us"] for row in read_availability(lab, "1h")] == [0, 0]
+
+
+def test_a_tunnel_that_is_down_has_no_end(create_lab):
+    lab = create_lab(make_topology([make_link("a", "b")]))
+    lab.add_tunnel("a", "t", "b", 1)
+    lab.run("lab", "cut", "a_b")
+    assert [row["end_unix_us"] for row in list_outages(lab)] == [None]
+    assert "ongoing" in lab.run("outages").stdout
+
+
+@pytest.mark.parametrize("disk", ["empty", "snapshot"])
+def test_a_lost_disk_makes_the_past_unknown_and_keeps_the_changes(lab, disk):
+    lab.run("lab", "snapshot", "r0")
+    since_us = read_time_us()
+    lab.run("tunnel", "resize", "r0/video", "2G")
+    crash_time_us = read_time_us()
+    restart_router(lab, "r0", "--disk", disk)
+    [video] = read_availability(lab, since_us, "r0/video")
+    assert video["unknown_us"] >= crash_time_us - since_us and video["availability_percent"] < 100
+    assert "r0 has no record" in lab.run("outages").stderr
+    changes = lab.run_json("changes", "video")["changes"]
+    assert [change["after"]["bandwidth_mbps"] for change in changes] == [1000, 2000]
+
+
+def test_a_silent_head_end_or_a_typing_error_is_not_good_news(lab):
+    for command in (["outages"], ["availability", "--from", "1h"], ["changes"]):
+        assert "vidoe" in lab.run(*command, "vidoe", expected_status=1).stderr
+        assert "Bonk" in lab.run(*command, "--customer", "Bonk", expected_status=1).stderr
+    assert "dukt" in lab.run("outages", "--srlg", "dukt", expected_status=None).stderr
+    assert "not a time" in lab.run("outages", "--since", "01/02/2027", expected_status=2).stderr
+    lab.run("lab", "kill", "r0")
+    for command in (["outages"], ["availability", "--from", "1h"], ["changes"]):
+        assert lab.run_json(*command, expected_status=1)["unanswered"][0]["router"] == "r0"
+        assert "incomplete without r0" in lab.run(*command, "--csv", expected_status=1).stderr
+
+
+@pytest.mark.sanitized
+def test_changes_name_the_token_and_both_values(lab, tmp_path):
+    token = "0123456789abcdef0123"
+    config = lab.get_config_path("r0")
+    token_file = config.parent / tomllib.loads(config.read_text())["api"]["admin_token_file"]
+    token_file.write_text(token_file.read_text() + f"{token} name=night-shift\n")
+    assert lab.call_api("r0", "POST", "/v1/reload")[0] == 204
+    own_file = tmp_path / "token"
+    own_file.touch(0o600)
+    own_file.write_text(token)
+    since_us = read_time_us()
+
+    lab.run("--token-file", own_file, "tunnel", "resize", "r0/video", "2G")
+    lab.run("tunnel", "resize", "r0/video", "2G")
+    lab.run("tunnel", "resize", "r0/video", "20G", expected_status=1)
+    lab.call_api("r0", "POST", "/v1/tunnel-batches",
+                 {"tunnels": [{"name": "video", "tail_end": "r1", "bandwidth_mbps": 3000}]},
+                 {"Authorization": f"Bearer {token}"})
+    lab.run("tunnel", "delete", "r0/video")
+
+    changes = lab.run_json("changes", "--since", since_us)["changes"]
+    assert [(row["user"], row["before"]["bandwidth_mbps"], (row["after"] or {}).get("bandwidth_mbps"))
+            for row in changes] == [("night-shift", 1000, 2000), ("night-shift", 2000, 3000),
+                                    ("admin", 3000, None)]
+    assert "bandwidth_mbps: 1G -> 2G" in lab.run("changes", "--user", "night-shift").stdout
+
+
+def test_a_drain_keeps_its_reason(lab):
+    lab.run("drain", "srlg", "duct", "--reason", FORMULA)
+    lab.run("drain", "srlg", "duct")
+    restart_router(lab, "r0", "--disk", "empty")
+    [drain] = lab.fetch("r0", "drains?details=true")["drains"]
+    assert (drain["reason"], drain["user"]) == (FORMULA, "admin")
+    assert FORMULA in lab.run("drain", "list").stdout
+    lab.run("undrain", "srlg", "duct", "--reason", "spliced")
+    changes = lab.run_json("changes", "--head-end", "r0")["changes"]
+    assert [(row["action"], row["name"], row["reason"]) for row in changes[1:]] == [
+        ("drain", "duct", FORMULA), ("undrain", "duct", "spliced")]
+    assert "'" + FORMULA in lab.run("changes", "--csv").stdout
+    assert lab.call_api("r0", "PUT", "/v1/drains/srlg/duct", {"reason": "x" * 1025})[0] == 400

@@ -1,0 +1,220 @@
+// The outages that head-ends record, against the simulator's own record of its faults.
+#include <fmt/core.h>
+
+#include <random>
+
+#include "core/model/evidence_limits.h"
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class OutageRecords : public Scenario {
+ protected:
+  // Makes a pass as the daemon does, and returns all outages of `router` so far.
+  std::vector<OutageUpdate> collect_outages(const std::string& router) {
+    bool is_done = false;
+    get_simulator().post_input(router, [&](Router& head_end) {
+      while (!is_done) {
+        const OutageBatch batch = head_end.take_outage_batch(false).value();
+        for (const OutageUpdate& update : batch.outages) {
+          outages_[router][update.number] = update;
+        }
+        is_done = batch.recorded_until.has_value();
+      }
+    });
+    EXPECT_TRUE(get_simulator().run_until(get_time() + 1s, [&] { return is_done; }));
+    std::vector<OutageUpdate> outages;
+    for (const auto& [number, outage] : outages_[router]) {
+      if (!outage.is_withdrawn) {
+        outages.push_back(outage);
+      }
+    }
+    return outages;
+  }
+
+  // Lets the outages of a/t settle, and returns its only one.
+  OutageUpdate get_only_outage() {
+    run_for(5s);
+    const std::vector<OutageUpdate> outages = collect_outages("a");
+    EXPECT_EQ(outages.size(), 1);
+    return outages.at(0);
+  }
+
+  void start_diamond() {
+    std::vector<ScenarioLink> links = make_diamond();
+    links[1].srlgs = {"duct"};
+    start_network(links);
+    add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 600, .customer = "Acme"});
+    run_for(3s);
+  }
+
+  UnixTime get_time() { return get_simulator().get_time(); }
+
+ private:
+  std::map<std::string, std::map<std::uint64_t, OutageUpdate>> outages_;
+};
+
+TEST_F(OutageRecords, SignaledCutStartsAtTheCutAndEndsWithTheRepair) {
+  start_diamond();
+  const UnixTime cut_time = get_time();
+  cut_link("bd");
+
+  const OutageUpdate outage = get_only_outage();
+  EXPECT_EQ(outage.start, cut_time - 2ms);
+  EXPECT_EQ(outage.end, get_tunnel("a/t").path_changed);
+  EXPECT_EQ(std::tuple(outage.cause, outage.customer, outage.is_settled),
+            std::tuple(ChangeCause::kLinkFailure, "Acme", true));
+  EXPECT_THAT(outage.links, ElementsAre("bd"));
+  EXPECT_THAT(outage.srlgs, ElementsAre("duct"));
+}
+
+TEST_F(OutageRecords, SilentCutStartsAtTheLastKeepaliveOfItsLink) {
+  start_diamond();
+  const UnixTime cut_time = get_time();
+  cut_link("bd", CutMode::kSilent);
+
+  const OutageUpdate outage = get_only_outage();
+  EXPECT_LE(outage.start, cut_time);
+  EXPECT_GE(outage.start, cut_time - 2 * Timers().keepalive_interval - 10ms);
+}
+
+TEST_F(OutageRecords, WrongClocksOfOtherRoutersDoNotShortenAnOutage) {
+  start_diamond();
+  get_network().jump_wall_clock("b", 500ms);
+  get_network().jump_wall_clock("d", -1h);
+  const UnixTime cut_time = get_time();
+  cut_link("bd");
+
+  const OutageUpdate outage = get_only_outage();
+  EXPECT_LE(outage.start, cut_time);
+  EXPECT_GE(outage.start, cut_time - kMaxEvidenceAge);
+}
+
+TEST_F(OutageRecords, ClockStepDuringAnOutageKeepsItsLength) {
+  start_diamond();
+  cut_link("cd");
+  cut_link("bd");
+  run_for(3s);
+  collect_outages("a");
+  get_network().jump_wall_clock("a", -1h);
+  run_for(7s);
+  repair_link("bd");
+
+  const OutageUpdate outage = get_only_outage();
+  EXPECT_GT(outage.end.value() - outage.start, 10s);
+  EXPECT_LT(outage.end.value() - outage.start, 12s);
+}
+
+TEST_F(OutageRecords, PauseOfTheHeadEndCountsFromItsStart) {
+  start_diamond();
+  const UnixTime pause_time = get_time();
+  apply_action(PauseRouterAction{"a"});
+  run_for(10s);
+  apply_action(ResumeRouterAction{"a"});
+
+  EXPECT_LE(get_only_outage().start, pause_time);
+}
+
+TEST_F(OutageRecords, PreemptionNamesThePreemptor) {
+  start_diamond();
+  add_tunnel("b/gold",
+             {.tail_end = "d", .bandwidth_mbps = 600, .priority = 0, .constraints = {.max_hops = 1}});
+
+  const OutageUpdate outage = get_only_outage();
+  EXPECT_EQ(outage.cause, ChangeCause::kPreemption);
+  EXPECT_THAT(outage.message, testing::HasSubstr("b/gold"));
+  EXPECT_THAT(outage.links, IsEmpty());
+}
+
+TEST_F(OutageRecords, MovesAndChangesAreNoOutage) {
+  start_diamond();
+  EXPECT_EQ(get_outcome(resize_tunnel("a/t", 700)), "ok");
+  set_drain({DrainKind::kLink, "bd"}, true);
+  wait_for_convergence();
+  cut_link("bd");
+  run_for(3s);
+  EXPECT_EQ(get_outcome(delete_tunnel("a/t")), "ok");
+  run_for(3s);
+
+  EXPECT_THAT(collect_outages("a"), IsEmpty());
+}
+
+TEST_F(OutageRecords, MoveBeforeTheNoticeOfASilentCutHidesNoOutage) {
+  start_diamond();
+  const UnixTime cut_time = get_time();
+  cut_link("bd", CutMode::kSilent);
+  EXPECT_EQ(get_outcome(put_tunnel(
+                "a/t", {.tail_end = "d", .bandwidth_mbps = 600, .constraints = {.explicit_hops = {{"c"}}}})),
+            "ok");
+
+  const OutageUpdate outage = get_only_outage();
+  EXPECT_LE(outage.start, cut_time);
+  EXPECT_EQ(outage.end, get_tunnel("a/t").path_changed);
+}
+
+TEST_F(OutageRecords, AgreeWith200RandomFaults) {
+  // Only the routers a to d are head-ends and tail-ends, and only the others die or pause.
+  std::vector<ScenarioLink> links;
+  for (const char* name : {"ae", "af", "be", "bg", "cf", "ch", "dg", "dh", "ef", "eg", "fh", "gh", "eh"}) {
+    links.push_back({.name = name, .delay = std::ssize(links) * 700us});
+  }
+  start_network(links);
+  std::vector<std::string> tunnels;
+  for (const char* ends : {"ad", "ab", "bc", "cb", "da", "dc"}) {
+    tunnels.push_back(fmt::format("{}/{}", ends[0], ends));
+    add_tunnel(tunnels.back(), {.tail_end = std::string(1, ends[1]), .bandwidth_mbps = 100});
+  }
+  std::mt19937 random(1);
+  std::map<std::string, std::size_t> seen_counts;
+  for (int fault = 0; fault < 200; ++fault) {
+    const std::string link = links[random() % links.size()].name;
+    const std::string router(1, "efgh"[random() % 4]);
+    const std::size_t kind = random() % 5;
+    SCOPED_TRACE(fmt::format("fault {} of kind {} on {} or {}", fault, kind, link, router));
+    run_for(Duration(random() % 1'000'000));
+    std::set<std::string> hit_tunnels;
+    for (const std::string& tunnel : tunnels) {
+      if (std::ranges::any_of(get_path(tunnel), [&](const std::string& name) {
+            return kind < 3 ? name == link : name.find(router) != std::string::npos;
+          })) {
+        hit_tunnels.insert(tunnel);
+      }
+    }
+    const UnixTime fault_time = get_time();
+    kind < 3 ? cut_link(link, static_cast<CutMode>(kind))
+             : apply_action(kind == 3 ? WorkloadAction(KillRouterAction{router}) : PauseRouterAction{router});
+    run_for(5s);
+
+    std::set<std::string> recorded_tunnels;
+    for (const char* head_end : {"a", "b", "c", "d"}) {
+      const std::vector<OutageUpdate> outages = collect_outages(head_end);
+      for (const OutageUpdate& outage :
+           std::span(outages).subspan(std::exchange(seen_counts[head_end], outages.size()))) {
+        const std::string tunnel = fmt::format("{}/{}", head_end, outage.name);
+        EXPECT_TRUE(recorded_tunnels.insert(tunnel).second) << tunnel;
+        EXPECT_LE(outage.start, fault_time) << tunnel;
+        EXPECT_GE(outage.start, fault_time - (kind == 0 ? 2ms : 450ms)) << tunnel;
+        const std::vector<HistoryEntry> history = get_tunnel(tunnel).history;
+        EXPECT_EQ(outage.end, std::ranges::find_if(history,
+                                                   [&](const HistoryEntry& entry) {
+                                                     return entry.is_up && entry.time > fault_time;
+                                                   })
+                                  ->time)
+            << tunnel;
+      }
+    }
+    ASSERT_EQ(recorded_tunnels, hit_tunnels);
+    kind < 3
+        ? repair_link(link)
+        : apply_action(kind == 3 ? WorkloadAction(StartRouterAction{router}) : ResumeRouterAction{router});
+    run_for(10s);
+  }
+  run_for(30min);  // Tunnels move until the last unstable link has become stable.
+}
+
+}  // namespace
+}  // namespace pomona

@@ -1,0 +1,304 @@
+#include "daemon/outages/outage_store.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "daemon/outages/outage_file.h"
+#include "daemon/outages/outage_reader.h"
+#include "tests/support/temporary_directory.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Kind = TunnelPeriodUpdate::Kind;
+
+// The tunnel "t" of the customer "Acme" has been up for 100 s.
+class OutageStoreTest : public testing::Test {
+ protected:
+  static constexpr UnixTime kFirstStart{1'800'000'000s};
+
+  OutageStoreTest() {
+    start_process({.periods = {{Kind::kStarted, "t", "Acme", now.wall}}});
+    advance_time(100s);
+    write_pass({});
+  }
+
+  void advance_time(Duration duration) { now = {now.monotonic + duration, now.wall + duration}; }
+
+  tl::expected<void, std::string> try_pass(OutageBatch batch) {
+    batch.now = now;
+    batch.recorded_until = now.monotonic;
+    return store->write_batch(batch, limits);
+  }
+
+  void write_pass(OutageBatch batch) {
+    const auto result = try_pass(std::move(batch));
+    EXPECT_TRUE(result) << result.error();
+  }
+
+  void start_process(OutageBatch batch, bool follows_gap = false) {
+    store.emplace(directory.get_path(), clock_id);
+    batch.session = {now.wall, follows_gap};
+    write_pass(std::move(batch));
+  }
+
+  // The tunnel comes up 1 s after the start.
+  void restart_with_tunnel(bool follows_gap = false) {
+    OutageUpdate outage{
+        .number = 1, .name = "t", .start = now.wall, .cause = ChangeCause::kStart, .precedes_session = true};
+    start_process({.periods = {{Kind::kLoaded, "t", "Acme"}}, .outages = {outage}}, follows_gap);
+    advance_time(1s);
+    outage.end = now.wall;
+    outage.is_settled = true;
+    write_pass({.outages = {outage}});
+  }
+
+  // An outage that has just ended.
+  OutageUpdate make_outage(Duration length) {
+    return {.number = ++last_number,
+            .name = "t",
+            .customer = "Acme",
+            .start = now.wall - length,
+            .end = now.wall,
+            .links = {"ab", "bc"},
+            .srlgs = {"duct"},
+            .is_settled = true};
+  }
+
+  OutageSource get_source() const { return {directory.get_path(), "a", now.wall, limits.max_age}; }
+  OutagePage read_page(const RecordQuery& query = {}) const {
+    return read_outages(get_source(), query).value();
+  }
+  std::vector<AvailabilityView> read_rows(const RecordQuery& query) const {
+    return read_availability(get_source(), query).value().tunnels;
+  }
+
+  // The service time, the downtime and the unknown time since the first start.
+  std::vector<Duration> read_times() const {
+    const AvailabilityView view = read_rows({.from = kFirstStart}).at(0);
+    return {view.service_time, view.downtime, view.unknown_time};
+  }
+
+  std::filesystem::path get_path(std::string_view name) const { return directory.get_path() / name; }
+
+  TemporaryDirectory directory;
+  Instant now{TimePoint(1000s), kFirstStart};
+  std::uint64_t clock_id = 1;
+  std::uint64_t last_number = 100;
+  OutageLimits limits;
+  std::optional<OutageStore> store;
+};
+
+TEST_F(OutageStoreTest, LaterUpdatesReplaceAnOutageAndCountOnce) {
+  OutageUpdate outage = make_outage(1900ms);
+  outage.is_settled = false;
+  write_pass({.outages = {outage}});
+  outage.start = now.wall - 20ms;
+  outage.is_settled = true;
+  write_pass({.outages = {outage}});
+
+  EXPECT_THAT(read_times(), ElementsAre(100s, 20ms, 0s));
+  EXPECT_THAT(read_page().outages.at(0).links, ElementsAre("ab", "bc"));
+  EXPECT_EQ(store->get_totals().outage_count, 1);
+  EXPECT_EQ(store->get_totals().outage_time, 20ms);
+}
+
+TEST_F(OutageStoreTest, WithdrawnOutageLeavesNoTrace) {
+  OutageUpdate outage = make_outage(1s);
+  outage.is_settled = false;
+  write_pass({.outages = {outage}});
+  outage.is_withdrawn = true;
+  write_pass({.outages = {outage}});
+
+  EXPECT_THAT(read_page().outages, IsEmpty());
+  EXPECT_EQ(store->get_totals().outage_count, 0);
+}
+
+TEST_F(OutageStoreTest, CrashIsAnOutageFromTheLastHeartbeat) {
+  advance_time(60s);
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 61s, 0s));
+  EXPECT_EQ(read_page().outages.at(0).cause, "head_end_down");
+  EXPECT_EQ(store->get_totals().outage_time, 61s);
+}
+
+TEST_F(OutageStoreTest, OutageLastsThroughACrashAndKeepsItsCause) {
+  OutageUpdate outage = make_outage(10s);
+  outage.end.reset();
+  write_pass({.outages = {outage}});
+  EXPECT_FALSE(read_page().outages.at(0).end);
+  advance_time(60s);
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 71s, 0s));
+  EXPECT_EQ(read_page().outages.size(), 1);
+  EXPECT_EQ(read_page().outages.at(0).cause, "link_failure");
+}
+
+TEST_F(OutageStoreTest, TunnelThatIsLoadedUpHasNoOutage) {
+  advance_time(1s);
+  start_process({.periods = {{Kind::kLoaded, "t", "Acme"}}});
+
+  EXPECT_THAT(read_times(), ElementsAre(101s, 0s, 0s));
+}
+
+TEST_F(OutageStoreTest, TimeBeforeALostFileIsUnknown) {
+  store.reset();
+  std::filesystem::remove(get_path(kOutageFileName));
+  advance_time(60s);
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 1s, 160s));
+  EXPECT_EQ(read_page().unknown_periods.at(0).end, kFirstStart + 160s);
+}
+
+TEST_F(OutageStoreTest, TimeAfterAnOutdatedDiskIsUnknown) {
+  advance_time(60s);
+  restart_with_tunnel(/*follows_gap=*/true);
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 1s, 60s));
+}
+
+TEST_F(OutageStoreTest, DamagedHeartbeatMakesTheTimeSinceTheLastTransactionUnknown) {
+  std::ofstream(get_path(kHeartbeatFileName)) << std::string(100, 'x');
+  advance_time(60s);
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 1s, 160s));
+}
+
+TEST_F(OutageStoreTest, CorruptFileIsKeptAndReplaced) {
+  store.emplace(directory.get_path(), clock_id);
+  std::ofstream(get_path(kOutageFileName)) << std::string(8192, 'x');
+
+  EXPECT_THAT(try_pass({.session = OutageSession{now.wall}}).error(), HasSubstr("outages.db.corrupt"));
+  EXPECT_FALSE(try_pass({}));
+  restart_with_tunnel(/*follows_gap=*/true);
+
+  EXPECT_THAT(read_times(), ElementsAre(101s, 1s, 100s));
+  EXPECT_EQ(file_size(get_path("outages.db.corrupt")), 8192);
+}
+
+TEST_F(OutageStoreTest, TimeOfFailedWritesIsUnknownAfterACrash) {
+  SqliteConnection other(get_path(kOutageFileName));
+  other.execute_script("CREATE TRIGGER fail BEFORE INSERT ON outages BEGIN SELECT raise(FAIL, 'full'); END");
+  advance_time(50s);
+  EXPECT_THAT(try_pass({.outages = {make_outage(1s)}}).error(), HasSubstr("full"));
+  other.execute_script("DROP TRIGGER fail");
+  advance_time(10s);
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 11s, 50s));
+}
+
+TEST_F(OutageStoreTest, NewerFormatIsLeftUnchanged) {
+  store.emplace(directory.get_path(), clock_id);
+  SqliteConnection(get_path(kOutageFileName)).execute_script("PRAGMA user_version = 2");
+
+  EXPECT_THAT(try_pass({.session = OutageSession{now.wall}}).error(), HasSubstr("upgrade pomonad"));
+  EXPECT_EQ(SqliteConnection(get_path(kOutageFileName)).query_value("SELECT count(*) FROM tunnels"), "1");
+}
+
+TEST_F(OutageStoreTest, ClockStepWhileTheRouterIsDeadKeepsTheLengthOfItsOutage) {
+  for (const Duration step : {Duration(1h), Duration(-30min)}) {
+    advance_time(60s);
+    now.wall += step;
+    restart_with_tunnel();
+    EXPECT_EQ(store->get_totals().outage_time, 61s);
+  }
+}
+
+TEST_F(OutageStoreTest, ClockThatIsBehindAfterARebootMakesTheDeadTimeUnknown) {
+  ++clock_id;
+  advance_time(60s);
+  now.wall -= 24h;
+  restart_with_tunnel();
+  now.wall += 24h;
+  write_pass({});
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 0s, 61s));
+}
+
+TEST_F(OutageStoreTest, ClockThatIsBrieflyYearsAheadErasesAtMostOneDay) {
+  advance_time(48h);
+  write_pass({.outages = {make_outage(1s)}});
+  advance_time(1h);
+  now.wall += 100'000h;
+  write_pass({});
+  now.wall -= 100'000h;
+  write_pass({});
+
+  EXPECT_EQ(read_page().outages.size(), 1);
+}
+
+TEST_F(OutageStoreTest, ExpiredTimeIsUnknown) {
+  limits.max_age = 24h;
+  write_pass({.outages = {make_outage(1s)}});
+  advance_time(25h);
+  write_pass({});
+
+  EXPECT_THAT(read_times(), ElementsAre(25h + 100s, 0s, 1h + 100s));
+  EXPECT_EQ(SqliteConnection(get_path(kOutageFileName)).query_value("SELECT count(*) FROM outages"), "0");
+}
+
+TEST_F(OutageStoreTest, SizeLimitDropsTheOldestOutagesAndMakesTheirTimeUnknown) {
+  limits.max_bytes = 200'000;
+  for (int pass = 0; pass < 20; ++pass) {
+    OutageBatch batch;
+    for (int count = 0; count < 250; ++count) {
+      advance_time(1s);
+      batch.outages.push_back(make_outage(1ms));
+    }
+    write_pass(std::move(batch));
+  }
+
+  const std::vector<OutageView> outages = read_page().outages;
+  EXPECT_THAT(outages.size(), testing::AllOf(testing::Ge(1000), testing::Lt(2500)));
+  EXPECT_EQ(outages.front().end, now.wall);
+  EXPECT_THAT(read_times(), ElementsAre(5100s, std::ssize(outages) * 1ms, 5100s - std::ssize(outages) * 1s));
+  store.reset();
+  EXPECT_LE(file_size(get_path(kOutageFileName)), limits.max_bytes);
+}
+
+TEST_F(OutageStoreTest, EachCustomerGetsItsPartOfAnOutageAlsoAfterTheDeletion) {
+  advance_time(10s);
+  write_pass({.periods = {{Kind::kStarted, "t", "Bank", now.wall - 3s}, {Kind::kEnded, "t", "", now.wall}},
+              .outages = {make_outage(5s)}});
+  advance_time(50s);
+
+  const AvailabilityView former = read_rows({.customer = "ACME"}).at(0);
+  EXPECT_EQ(std::tuple(former.service_time, former.downtime, former.is_deleted), std::tuple(107s, 2s, true));
+  EXPECT_EQ(read_rows({.customer = "Bank"}).at(0).downtime, 3s);
+  EXPECT_EQ(read_rows({.srlg = "duct"}).size(), 2);
+  EXPECT_THAT(read_rows({.srlg = "duc"}), IsEmpty());
+  EXPECT_FALSE(read_page({.customer = "Ban"}).has_tunnel);
+}
+
+TEST_F(OutageStoreTest, TunnelThatARestartDoesNotLoadEndsAtTheLastHeartbeat) {
+  advance_time(60s);
+  start_process({});
+
+  EXPECT_THAT(read_times(), ElementsAre(100s, 0s, 0s));
+}
+
+TEST_F(OutageStoreTest, PagesListOutagesWithEqualEndsOnce) {
+  write_pass({.outages = {make_outage(1ms), make_outage(2ms), make_outage(3ms)}});
+
+  const OutagePage first = read_page({.limit = 2});
+  const OutagePage second = read_page({.limit = 2, .cursor = first.next_cursor});
+
+  ASSERT_EQ(first.outages.size(), 2);
+  ASSERT_EQ(second.outages.size(), 1);
+  EXPECT_EQ(second.outages[0].start, now.wall - 1ms);
+  EXPECT_EQ(second.next_cursor, "");
+  EXPECT_EQ(read_outages(get_source(), {.cursor = "x"}).error().code, ErrorCode::kInvalidRequest);
+}
+
+}  // namespace
+}  // namespace pomona
