@@ -1,6 +1,6 @@
 pomona_add_module(dashboard
   DEPENDS client http_server workload Boost::headers
-  PRIVATE_DEPENDS absl::strings)
+  PRIVATE_DEPENDS absl::strings reports)
 
 # The files of assets/ become raw string literals, so the executable needs no file beside it.
 file(GLOB asset_files CONFIGURE_DEPENDS assets/*)

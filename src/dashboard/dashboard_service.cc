@@ -53,6 +53,16 @@ std::optional<ApiRequest> find_router_request(const Path& resource) {
   if (resource.size() == 2 && resource.front() == "tunnels") {
     return make_tunnel_call(resource.back()).request;
   }
+  if (resource.size() == 3 && resource.front() == "tunnels" && is_valid_name(resource[1])) {
+    constexpr std::size_t kMaxRecordCount = 100;
+    const RecordQuery query{.name = resource[1], .limit = kMaxRecordCount};
+    if (resource.back() == "outages") {
+      return make_outages_call(query).request;
+    }
+    if (resource.back() == "changes") {
+      return make_changes_call(query).request;
+    }
+  }
   return std::nullopt;
 }
 
@@ -112,6 +122,11 @@ void DashboardService::serve_view(const Path& path, const ResponseHandler& respo
   }
   if (path == Path{"network"}) {
     poller_.request_document([respond](const std::string& document) { respond({.body = document}); });
+    return;
+  }
+  if (path == Path{"failures"}) {
+    timeline_.request_document(poller_.get_client(),
+                               [respond](const std::string& document) { respond({.body = document}); });
     return;
   }
   const bool names_router = path.size() > 2 && path.front() == "routers";

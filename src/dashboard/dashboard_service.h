@@ -4,6 +4,7 @@
 // expires with the process, so that the machine's other users cannot read the network through loopback.
 #pragma once
 
+#include "dashboard/failure_timeline.h"
 #include "dashboard/network_poller.h"
 #include "formats/workload/topology.h"
 #include "http/server/service.h"
@@ -25,6 +26,7 @@ class DashboardService : public HttpService {
   void serve_view(const std::vector<std::string>& path, const ResponseHandler& respond);
 
   NetworkPoller poller_;
+  FailureTimeline timeline_;
   std::function<Topology()> load_topology_;
   std::string key_;
 };

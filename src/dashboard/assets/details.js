@@ -6,7 +6,9 @@ import {
 } from "./elements.js";
 import { formatSelectionUrl } from "./location.js";
 import { MEASURES } from "./network.js";
+import { loadTunnelRecords } from "./records.js";
 import { fetchTunnels, loadMatches } from "./search.js";
+import { loadFailures } from "./timeline.js";
 
 export const NO_HIGHLIGHT = { routers: [], links: [], isDashed: false };
 
@@ -76,7 +78,10 @@ async function loadTunnel(reference, { network }, signal) {
   if (!status) {
     throw new Error(`The state is unknown, because ${headEnd} gives no status: ${error}`);
   }
-  const tunnel = await fetchView(signal, "routers", headEnd, "tunnels", name);
+  const [tunnel, records] = await Promise.all([
+    fetchView(signal, "routers", headEnd, "tunnels", name),
+    loadTunnelRecords(headEnd, name, signal),
+  ]);
   const isUp = tunnel.state === "up";
   const path = isUp ? tunnel.path : tunnel.last_path;
   const entryRouters = findEntryRouters(headEnd, path, network);
@@ -98,6 +103,7 @@ async function loadTunnel(reference, { network }, signal) {
       ...createLinkSection(isUp ? "Path" : "Last path", path, network, (link) => entryRouters.get(link)),
       createElement("h3", {}, "History"),
       createHistory(tunnel.history),
+      ...records,
     ],
   };
 }
@@ -189,23 +195,25 @@ function loadTunnelOrMatches(...parameters) {
 
 const LOADERS = {
   tunnel: loadTunnelOrMatches, router: loadRouter, link: loadLink, srlg: loadSrlg, search: loadMatches,
+  failures: loadFailures,
 };
 
-function createPanel(name, elements, highlight = NO_HIGHLIGHT, time = null) {
+function createPanel({ kind, name }, elements, highlight = NO_HIGHLIGHT, time = null) {
   const closeLink = createElement("a", { href: formatSelectionUrl(null), ariaLabel: "Close" }, "×");
   const footer = time === null ? [] : [createElement("p", { className: "muted data-time" }, `As of ${formatTime(time)}`)];
-  return { elements: [createElement("h2", {}, name, closeLink), ...elements, ...footer], highlight, time };
+  const title = kind === "failures" ? "Failures of the last day" : name;
+  return { elements: [createElement("h2", {}, title, closeLink), ...elements, ...footer], highlight, time };
 }
 
-export function createLoadingDetails({ name }) {
-  return createPanel(name, [createElement("p", { className: "muted" }, "Loading…")]);
+export function createLoadingDetails(selection) {
+  return createPanel(selection, [createElement("p", { className: "muted" }, "Loading…")]);
 }
 
 /** Returns {elements, highlight, time}, where `time` is that of the oldest data. A failure becomes a message. */
-export function loadDetails({ kind, name }, scene, signal) {
+export function loadDetails(selection, scene, signal) {
   const { time } = scene.network; // Every loader reads it, and fetches only newer data.
-  return LOADERS[kind](name, scene, signal).then(
-    ({ elements, highlight }) => createPanel(name, elements, highlight, time),
-    (error) => createPanel(name, [createElement("p", { className: "down" }, error.message)], NO_HIGHLIGHT, time),
+  return LOADERS[selection.kind](selection.name, scene, signal).then(
+    ({ elements, highlight }) => createPanel(selection, elements, highlight, time),
+    (error) => createPanel(selection, [createElement("p", { className: "down" }, error.message)], NO_HIGHLIGHT, time),
   );
 }

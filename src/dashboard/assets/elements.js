@@ -80,6 +80,12 @@ export function formatDelay(microseconds) {
   return `${Number((microseconds / 1000).toFixed(3))} ms`;
 }
 
+export function formatDuration(microseconds) {
+  const units = [[86_400e6, "d"], [3600e6, "h"], [60e6, "min"], [1e6, "s"]];
+  const [divisor, unit] = units.find(([size]) => microseconds >= size) ?? [1e3, "ms"];
+  return `${Number((microseconds / divisor).toPrecision(3))} ${unit}`;
+}
+
 /** Every time is in UTC, as in the routers' logs and in the commands' output. */
 export function formatTime(unixMs) {
   return new Date(unixMs).toISOString().replace("T", " ");

@@ -1,6 +1,6 @@
 // The URL's fragment holds the access key and the selection, so the browser's history steps through selections.
 
-const SELECTION_KINDS = ["router", "link", "srlg", "tunnel", "search"];
+const SELECTION_KINDS = ["router", "link", "srlg", "tunnel", "search", "failures"];
 
 function readFragment() {
   return new URLSearchParams(location.hash.slice(1));

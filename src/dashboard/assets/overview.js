@@ -2,6 +2,7 @@
 import { createElement, createMeter, createSection, createSelectionLink, createText, formatCount } from "./elements.js";
 import { findCuts, findDeadRouters, groupByDigest, listAnsweringRouters } from "./network.js";
 import { DOWN_QUERY } from "./search.js";
+import { ALL_FAILURES } from "./timeline.js";
 
 const MAX_ROW_COUNT = 20;
 const FULLEST_DIRECTION_COUNT = 6;
@@ -79,6 +80,7 @@ export function createOverview(network, measure) {
   const cuts = findCuts(network);
   const directions = listDirections(network).sort((first, second) => measure(second) - measure(first));
   return [
+    createElement("p", { id: "timeline-link" }, createSelectionLink("failures", ALL_FAILURES, "Failures of the last day")),
     ...createList("Dead routers", "router", deadRouters, () => createText("down", "no answer, links down")),
     ...createList("Routers not ready", "router", unreadyRouters, (router) =>
       router.status ? createText("warning", router.status.not_ready_reason) : createText("down", "no answer"),

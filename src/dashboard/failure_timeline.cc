@@ -1,0 +1,95 @@
+#include "dashboard/failure_timeline.h"
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "reports/failures.h"
+
+namespace pomona {
+namespace {
+
+constexpr Duration kTimelineLength = std::chrono::days(1);
+constexpr Duration kMinTimelineAge = std::chrono::seconds(2);
+constexpr std::size_t kTimelineFanOut = 32;
+constexpr std::size_t kMaxTimelineOutageCount = 1'000'000;  // Of all head-ends, in equal shares.
+constexpr std::size_t kMaxTimelineFailureCount = 1000;
+
+}  // namespace
+
+struct FailureTimeline::Round {
+  explicit Round(std::shared_ptr<State> shared_state) : state(std::move(shared_state)) {}
+  Round(const Round&) = delete;
+  Round& operator=(const Round&) = delete;
+
+  ~Round() {
+    Json::array_t failures = summarize_failures(outages);
+    const std::size_t omitted_count = failures.size() - std::min(failures.size(), kMaxTimelineFailureCount);
+    failures.erase(failures.begin(), failures.begin() + static_cast<std::ptrdiff_t>(omitted_count));
+    state->document = format_json({{"from_unix_us", (time - kTimelineLength).time_since_epoch().count()},
+                                   {"to_unix_us", time.time_since_epoch().count()},
+                                   {"failures", std::move(failures)},
+                                   {"omitted_count", omitted_count},
+                                   {"unanswered", unanswered},
+                                   {"truncated", truncated},
+                                   {"unrecorded", unrecorded}});
+    const auto now = std::chrono::steady_clock::now();
+    state->expiry = now + std::max<std::chrono::steady_clock::duration>(kMinTimelineAge, 9 * (now - start));
+    for (const DocumentHandler& handle_document : std::exchange(state->handlers, {})) {
+      handle_document(state->document);
+    }
+  }
+
+  std::shared_ptr<State> state;
+  std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
+  UnixTime time = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  std::size_t next_router_index = 0;
+  std::vector<OutageView> outages;
+  std::set<std::string> unanswered;
+  std::set<std::string> truncated;
+  std::set<std::string> unrecorded;
+};
+
+void FailureTimeline::request_document(ApiClient& client, DocumentHandler handle_document) {
+  if (std::chrono::steady_clock::now() < state_->expiry) {
+    handle_document(state_->document);
+    return;
+  }
+  state_->handlers.push_back(std::move(handle_document));
+  if (state_->handlers.size() == 1) {
+    const auto round = std::make_shared<Round>(state_);
+    round->unanswered.insert(client.get_router_names().begin(), client.get_router_names().end());
+    for (std::size_t count = 0; count < kTimelineFanOut; ++count) {
+      ask_next_router(client, round);
+    }
+  }
+}
+
+void FailureTimeline::ask_next_router(ApiClient& client, const std::shared_ptr<Round>& round) {
+  const std::vector<std::string>& routers = client.get_router_names();
+  if (round->next_router_index == routers.size()) {
+    return;
+  }
+  const std::string& router = routers[round->next_router_index++];
+  const RecordQuery query{
+      .from = round->time - kTimelineLength,
+      .limit = std::clamp<std::size_t>(kMaxTimelineOutageCount / routers.size(), 1, kMaxOutagesPerPage)};
+  // The client may keep the handler after its call, so the handler releases the round.
+  client.send_call(router, make_outages_call(query),
+                   [&client, &router,
+                    pending = std::make_shared<std::shared_ptr<Round>>(round)](ApiResult<OutagePage> page) {
+                     const std::shared_ptr<Round> current = std::move(*pending);
+                     if (page) {
+                       current->unanswered.erase(router);
+                       std::ranges::move(page->outages, std::back_inserter(current->outages));
+                       if (!page->next_cursor.empty()) {
+                         current->truncated.insert(router);
+                       }
+                       if (!page->unknown_periods.empty()) {
+                         current->unrecorded.insert(router);
+                       }
+                     }
+                     ask_next_router(client, current);
+                   });
+}
+
+}  // namespace pomona

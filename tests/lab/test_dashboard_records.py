@@ -1,0 +1,47 @@
+"""The dashboard's outages, changes and timeline, in a real browser."""
+from selenium.webdriver.common.by import By
+
+import test_dashboard
+from test_dashboard import search_for
+
+lab, url, browser, page = test_dashboard.lab, test_dashboard.url, test_dashboard.browser, test_dashboard.page
+
+MARKUP = '<img src="x" onerror="document.title=1"><b>Acme</b>'
+
+
+def test_a_tunnel_shows_its_customer_outages_and_changes_as_text(lab, page):
+    lab.add_tunnel("r0", "video", "r1", 1000)
+    lab.run("tunnel", "set", "r0/video", "--bandwidth", "2G", "--customer", MARKUP)
+    search_for(page, "acme")
+    page.wait_for_text("#details", MARKUP)
+    page.follow_link("#details", "r0/video")
+    page.wait_for_text("#outages", "None recorded.")
+    assert "Customer" + MARKUP in page.get_text("#details")
+    for text in ("update by admin", "bandwidth: 1G → 2G", f"customer: none → {MARKUP}", "create by admin"):
+        assert text in page.get_text("#changes")
+
+    lab.run("lab", "cut", "river")
+    page.wait_for_text("#outages", "link_failure r0_r1")
+    lab.run("lab", "cut", "r3_r0")
+    page.wait_for_text("#outages", "ongoing")
+    assert page.find_elements(By.CSS_SELECTOR, "#details img, #details b") == []
+
+
+def test_the_timeline_draws_each_failure_and_names_a_silent_head_end(lab, page):
+    lab.add_tunnel("r0", "video", "r1", 1000)
+    lab.add_tunnel("r1", "voice", "r0", 500)
+    page.follow_link("#overview", "Failures of the last day")
+    page.wait_for_text("#details", "No outage is recorded.")
+    lab.run("lab", "cut", "river")
+    page.wait_for_text("#details .failure", "2 tunnels, 1.5G · median")
+    assert "river r0_r1" in page.get_text("#details .failure")
+    top, curve_top = page.execute_script("""return [".curve .grid", ".curve .line"]
+        .map((selector) => document.querySelector(selector).getBBox().y)""")
+    assert curve_top == top
+
+    page.click_point(page.get_center("#timeline .mark"))
+    page.wait_for_text("#details", "All failures")
+    lab.run("lab", "kill", "r1")
+    page.wait_for_text("#details", "r1 did not answer")
+    page.follow_link("#details", "All failures")
+    page.wait_for_text("#details", "1 still down")
