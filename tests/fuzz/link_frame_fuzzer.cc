@@ -25,9 +25,13 @@ void run_script(FuzzNetwork& network) {
   network.submit_command("a", PutTunnel{"spliced", {.tail_end = "d", .bandwidth_mbps = 4}});
   network.run_for(1500ms);  // The planners send their plans.
 
-  // Both bypass ab2 over ab, where no record shows `late` yet. So `spliced` is refused, and merges at d.
+  // The repairs of `merging` and `spliced` come after a has given up, so it refuses them.
   network.submit_command("a", PutTunnel{"late", {.tail_end = "b", .bandwidth_mbps = 28}});
+  network.run_for(20ms);
+  network.apply_action(PauseRouterAction{"b"});
   network.apply_action(CutAction{{CutTargetKind::kLink, "ab2"}});
+  network.run_for(250ms);
+  network.apply_action(ResumeRouterAction{"b"});
   network.run_for(120ms);
   network.apply_action(RepairAction{{CutTargetKind::kLink, "ab2"}});
 
@@ -49,7 +53,7 @@ void run_script(FuzzNetwork& network) {
     network.submit_command(
         "d", PutTunnel{"victim" + std::to_string(index), {.tail_end = "a", .bandwidth_mbps = 1}});
   }
-  network.run_for(100ms);
+  network.run_for(300ms);
   network.submit_command("d",
                          PutTunnel{"preemptor", {.tail_end = "a", .bandwidth_mbps = 1000, .priority = 0}});
   network.submit_command("c",
