@@ -5,6 +5,18 @@
 #include "core/router/router_modules.h"
 
 namespace pomona {
+namespace {
+
+template <typename Element>
+void recycle_vector(std::vector<Element> used, std::vector<Element>& next) {
+  constexpr std::size_t kMaxRecycledCapacity = 64;  // A burst must not leave its own behind.
+  if (next.capacity() == 0 && used.capacity() <= kMaxRecycledCapacity) {
+    used.clear();
+    next = std::move(used);
+  }
+}
+
+}  // namespace
 
 Router::Router(RouterSettings settings, const StoredState& stored_state, std::uint64_t seed, Instant now)
     : modules_(std::make_unique<Modules>(std::move(settings), stored_state, seed, now)) {}
@@ -36,6 +48,11 @@ Output Router::finish_slice() {
     modules_->has_work = false;
   }
   return modules_->take_output(is_flushing);
+}
+
+void Router::recycle_output(Output output) {
+  recycle_vector(std::move(output.events), modules_->context.output.events);
+  recycle_vector(std::move(output.link_frames), modules_->context.output.link_frames);
 }
 
 void Router::handle_link_connected(LinkId link) {

@@ -34,6 +34,8 @@ class Router {
   void preview_link_frame(Instant now, LinkId link, std::string_view bytes);
   void begin_slice(Instant now);
   [[nodiscard]] Output finish_slice();
+  // Optional. Lets the next slice reuse the memory of an `output` that the host has performed.
+  void recycle_output(Output output);
 
   // Each link is one authenticated, ordered stream of frames, opened by the end with the smaller name. A new
   // connection replaces the previous one. A malformed frame closes its connection and raises an alarm.

@@ -176,6 +176,7 @@ void RouterHost::finish_slice() {
     POMONA_CHECK(!entry.empty(), "request {} is not pending", to_integer(request));
     entry.mapped().handle_reply(std::move(reply));
   }
+  router_.recycle_output(std::move(output));
 }
 
 void RouterHost::send_frames(const Output& output) {

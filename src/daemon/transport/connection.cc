@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
+#include "daemon/transport/buffer_pool.h"
 #include "daemon/transport/clock.h"
 #include "daemon/transport/sockets.h"
 
@@ -13,7 +14,6 @@ namespace {
 constexpr std::size_t kMaxReadBytes = std::size_t{64} << 10U;
 // A replica session has no flow control, so a peer that stops reading is disconnected at this backlog.
 constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 20U;
-constexpr std::size_t kMaxIdleBufferBytes = 1024;
 
 // How late a delayed segment may leave, in order to share a wake-up.
 constexpr Duration kFrameSlack = std::chrono::microseconds(50);
@@ -34,10 +34,25 @@ void append_buffer(std::string& buffer, std::string suffix) {
   }
 }
 
+// The connections of one thread share it.
+BufferPool& get_buffer_pool() {
+  thread_local BufferPool pool;
+  return pool;
+}
+
+// Returns `buffer`, for appending. erase_prefix gives its memory back.
+std::string& prepare_buffer(std::string& buffer) {
+  if (buffer.empty() && buffer.capacity() < BufferPool::kMinBufferBytes) {
+    buffer = get_buffer_pool().take_buffer();
+  }
+  return buffer;
+}
+
 void erase_prefix(std::string& buffer, std::size_t size) {
-  buffer.erase(0, size);
-  if (buffer.empty() && buffer.capacity() > kMaxIdleBufferBytes) {
-    buffer.shrink_to_fit();
+  if (size == buffer.size()) {
+    get_buffer_pool().return_buffer(std::exchange(buffer, {}));
+  } else {
+    buffer.erase(0, size);
   }
 }
 
@@ -79,7 +94,7 @@ void Connection::apply_keys(const std::vector<NetworkKey>& keys, Duration proof_
 }
 
 void Connection::queue_frame(std::string_view frame) {
-  append_frame(queued_plaintext_, frame);
+  append_frame(prepare_buffer(queued_plaintext_), frame);
   ++environment_.counters.frames_sent;
 }
 
@@ -117,6 +132,7 @@ void Connection::set_emulated_loss(double probability) {
 
 std::string Connection::encrypt_queued_plaintext() {
   if (!queued_plaintext_.empty()) {
+    prepare_buffer(tls_->get_ciphertext());
     const auto result = tls_->encrypt(queued_plaintext_);
     erase_prefix(queued_plaintext_, queued_plaintext_.size());
     if (!result) {
@@ -215,7 +231,8 @@ void Connection::read_socket() {
     return;
   }
   environment_.counters.bytes_received += size;
-  const auto result = tls_->decrypt({buffer.data(), static_cast<std::size_t>(size)}, received_plaintext_);
+  const auto result =
+      tls_->decrypt({buffer.data(), static_cast<std::size_t>(size)}, prepare_buffer(received_plaintext_));
   if (!result) {
     fail(result.error());
     return;

@@ -34,6 +34,7 @@ class TlsChannel {
   tl::expected<void, std::string> encrypt(std::string_view plaintext);
 
   // The bytes to send, which either call above may produce.
+  [[nodiscard]] std::string& get_ciphertext() { return output_; }
   [[nodiscard]] std::string take_ciphertext() { return std::exchange(output_, {}); }
 
   // Both ends have proved the key.
