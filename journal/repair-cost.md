@@ -51,6 +51,9 @@ Outside the repair window it would harm: [overload](overload.md) lost 1,000 adja
 
 **A ledger sorts its shares only from its first preemption on**, and **`HopTable` indexes a link's hops by a bitmap**. The B-trees had 1.2% and 1.1% of the samples, without their allocations.
 
+**Connections borrow their buffers from a pool, and the host returns each slice's output to the router.** In the 110 ms after a cut of `pomona-60`, these had made 9,000 allocations of over 1 KB and 2,000
+smaller ones, of 99,000 in all. OpenSSL still makes six for each frame, the frame itself two, and a hop of a bypass four.
+
 ## What failed
 
 | Option | Result |

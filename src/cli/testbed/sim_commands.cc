@@ -17,7 +17,12 @@ struct SimRunOptions {
   std::string report_file;
   RouterSettings router_defaults;
   SimulatorOptions simulator;
-  CpuModel cpu_model{.core_count = 0};
+  // Fitted to 600 processes, which have cold caches. See journal/cpu-model.md.
+  CpuModel cpu_model{.core_count = 0,
+                     .wakeup_cost = CpuModel::Cost(30),
+                     .frame_cost = CpuModel::Cost(25),
+                     .byte_cost = CpuModel::Cost(0.05),
+                     .work_unit_cost = CpuModel::Cost(0.5)};
 };
 
 ExitStatus run_simulation(const SimRunOptions& options, bool is_json) {
