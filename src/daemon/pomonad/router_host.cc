@@ -48,8 +48,11 @@ void RouterHost::submit_command(Command command, ReplyHandler handle_reply,
 // The routers then run in their order of arrival. See journal/repair-cost.md.
 void RouterHost::run_ready_work() {
   while (run_due_slice() && is_repairing_) {
-    if (get_next_deadline() > read_monotonic_clock()) {
+    if (const TimePoint deadline = get_next_deadline(); deadline > read_monotonic_clock()) {
       std::this_thread::yield();
+      if (deadline > read_monotonic_clock()) {
+        return;
+      }
     }
     poller_.run_ready_handlers();
   }
