@@ -68,7 +68,9 @@ Further such timings are likely, at about one table in 3,500. Without the real r
 no bandwidth, and the dry run calls that row certain. Letting the restoration go first in half of the runs did not make the row uncertain, so that change was dropped.
 That seed no longer has this timing.
 
-When requests behind a cut of full links got [short waits](head-end-waits.md), 3 of about 2,000 tables had a wrong certain row. The model now gives those requests their verdicts first.
+When requests behind a cut of full links got [short waits](head-end-waits.md), 7 of 3,200 tables had a wrong certain row. The model now gives those requests their verdicts first, in some runs without any record in between,
+which fixed two. `apply` now also repeats a row for a change of its own wave, since a short wait outlasts only two links of a chain of releases. Two others that were traced had only requests with partners,
+whose waits are as before. `KnownSeedDryRuns.StillMissTheRefusalOfAMutualPair` expects the failure of one.
 
 ## The nominal order
 

@@ -37,6 +37,18 @@ A conduit's cut 20 ms into a burst of 1,250, with a capacity of 0.88:
 
 With 0.75, the last refusal went from 2,020 to 868 ms, and the restored bandwidth from 88.8 to 93.3%. No run had a needless refusal.
 
+## Real processes
+
+`pomona-600-tight`, a conduit 20 ms into the burst, on 16 cores that builds shared, one run each. With crankback and the repair window, 99.6 to 100% of the bandwidth returns, in 269 to 540 ms. The last verdict still takes 10 s. The trace showed:
+
+| Finding | Change | Its own gain |
+| --- | --- | --- |
+| A Path waited 3 to 4 s at one full link, because later setups kept an unconfirmed reservation there | It waits only for earlier reservations, and only on a request's first attempt | No such wait among the nine slow requests that were read |
+| Each round of a refusal asked all 325 routers of one side, and most rounds then found a path | A large side is asked once, and last | Most rounds ask 30 to 90 links |
+| Late routers hold a request for 20 to 50 ms at each hop, and it finds about ten full links, one in each attempt, on paths of up to 35 links | None | |
+
+The first two changes did not shorten the last verdict there: the third dominates. It needs current bandwidth records within about 300 ms of the failure, or an attempt that reveals more than one link.
+
 ## Cleanup
 
 A repaired tunnel searches once, when the records of all restorations have arrived, and moves for a gain of over 5%. Each move costs three traversals and changes plans, so

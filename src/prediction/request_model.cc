@@ -179,15 +179,23 @@ void RequestModel::run_pending_requests() {
                                 ModelQuery(model_, entry.first, request, request.partners).get());
   };
   run_->phase = Phase::kUnreserved;
+  if (!is_nominal() && head_ends_.draw_fraction() < 0.3) {
+    run_->stale_requests.emplace();
+  }
   run_events(is_answered);
   // Unless links have just returned, a request behind a cut of full links waits for no record.
-  if (!is_answered() && (is_nominal() || head_ends_.draw_fraction() < 0.6)) {
+  if (!is_answered() && (is_nominal() || run_->stale_requests || head_ends_.draw_fraction() < 0.5)) {
     run_->shortens_bounded_waits = !is_nominal() && head_ends_.draw_fraction() < 0.5;
-    run_phase(Phase::kPreemption);
+    // Each head-end has its own waits, so one may refuse before another preempts.
+    if (is_nominal() || head_ends_.draw_fraction() < 0.7) {
+      run_phase(Phase::kPreemption);
+    }
     run_phase(Phase::kDeadline);
     run_->shortens_bounded_waits.reset();
-    run_->phase = Phase::kUnreserved;
+    run_->stale_requests.reset();
+    run_phase(Phase::kUnreserved);
   }
+  run_->stale_requests.reset();
   // A head-end waits with such a request until every down tunnel has learned of the releases so far.
   if (run_->lag == Lag::kMovesAndRestorations && std::ranges::any_of(run_->pending_requests, can_ever_fit)) {
     set_lag(Lag::kMoves);
@@ -381,6 +389,11 @@ std::optional<Reply> RequestModel::search_path(TunnelIndex index, const PendingR
   const ModelTunnel request = model_.resolve_request(index, *pending.view);
   const ModelSetup setup{index, restore ? SetupKind::kBackupRequest : SetupKind::kRequest, &request};
   const Phase phase = get_phase(request, restore.has_value());
+  const bool asks_owners =
+      phase == Phase::kDeadline || (phase == Phase::kPreemption && spec.priority < kLowestPriority);
+  if (run_->stale_requests && !run_->stale_requests->insert(index).second && !asks_owners) {
+    return std::nullopt;
+  }
   const bool has_backup_path = restore && !restore->path.empty();
   const std::vector<EdgeIndex> old_edges = tunnel.edges;
   const bool may_keep_path = spec.bandwidth_mbps <= tunnel.view->spec.bandwidth_mbps;

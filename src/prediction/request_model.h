@@ -114,6 +114,8 @@ class RequestModel {
     Phase phase = Phase::kUnreserved;
     // If set, `phase` applies only to the requests whose waits are short. True includes those with bounds.
     std::optional<bool> shortens_bounded_waits;
+    // No record shows a release before those waits end. These requests have found no path so far.
+    std::optional<std::set<TunnelIndex>> stale_requests;
     std::deque<TunnelView> views;  // The model points to them.
     std::map<std::string, std::ptrdiff_t> count_changes;
     std::map<TunnelIndex, PendingRequest> pending_requests;

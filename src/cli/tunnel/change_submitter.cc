@@ -79,7 +79,7 @@ class ChangeSubmitter {
   }
 
   // No order of the waves suits every table. So a refused row is repeated if a row that diverse_from connects
-  // with it has been saved since, or if a later wave has changed a saved tunnel.
+  // with it has been saved since, or if its wave or a later one has changed a saved tunnel.
   void repeat_blocked_rows() {
     if (results_.row_errors.empty()) {
       return;
@@ -144,7 +144,7 @@ class ChangeSubmitter {
           const std::size_t last_wave = last_waves_.at(submission.row_index);
           return !can_repeat(submission.row_index) ||
                  (last_saved_waves[get_group(submission.row_index)] < last_wave &&
-                  last_release_wave <= last_wave);
+                  last_release_wave < last_wave);
         });
       }
       if (std::ranges::all_of(waves, &std::vector<Submission>::empty)) {

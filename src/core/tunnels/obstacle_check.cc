@@ -8,9 +8,12 @@
 namespace pomona {
 namespace {
 
+// A larger side is asked only once the obstacles are confirmed, since their replies often reveal a path.
+constexpr std::size_t kMaxEarlySideQueries = 32;
+
 // With `accepts_unknown_drains`, a router that may be drained confirms its links like any other.
 std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
-                                       LedgerQueryReason query_reason, TimePoint since,
+                                       LedgerQueryReason query_reason, TimePoint since, TimePoint start_time,
                                        bool accepts_unknown_drains) {
   const BandwidthView& view = ted.get_bandwidth();
   const Graph& graph = ted.get_graph();
@@ -19,8 +22,8 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
   const bool is_refusal = query_reason == LedgerQueryReason::kRefusal;
   const Priority priority = query.level == AdmissionLevel::kPreempt ? query.priority : kLowestPriority;
 
-  const auto has_confirmed_topology = [&](EdgeIndex edge) {
-    const LedgerReport* report = queries.find_report(edge, since);
+  const auto has_confirmed_topology = [&](EdgeIndex edge, TimePoint time) {
+    const LedgerReport* report = queries.find_report(edge, time);
     return report != nullptr && (report->topology_digest == queries.compute_topology_digest(edge) ||
                                  (accepts_unknown_drains && report->topology_digest == kUnknownDrainsDigest));
   };
@@ -45,7 +48,7 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
   for (const EdgeIndex edge : list_obstacles(view, query)) {
     const std::optional<ReasonCode> rejection = filter.assess_edge(edge).rejection;
     if ((rejection == ReasonCode::kInsufficientBandwidth && !has_confirmed_shortage(edge)) ||
-        (is_refusal && !has_confirmed_topology(edge))) {
+        (is_refusal && !has_confirmed_topology(edge, since))) {
       edges.push_back(edge);
     }
     // The far end may be the one that has the drain, or that lists the SRLG.
@@ -53,13 +56,18 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
                                     rejection == ReasonCode::kExcludedSrlg ||
                                     (rejection == ReasonCode::kDiversity && !graph.get_srlgs(edge).empty());
     if (const EdgeIndex reverse = graph.get_edge(edge).reverse;
-        is_refusal && depends_on_far_end && !has_confirmed_topology(reverse)) {
+        is_refusal && depends_on_far_end && !has_confirmed_topology(reverse, since)) {
       edges.push_back(reverse);
     }
   }
   if (is_refusal) {
-    std::ranges::remove_copy_if(list_side_edges(view, query), std::back_inserter(edges),
-                                has_confirmed_topology);
+    // These confirm that no link was up at `start_time` that the TED lacks, so each setup needs them only
+    // once.
+    std::vector<EdgeIndex> side_edges = list_side_edges(view, query);
+    std::erase_if(side_edges, [&](EdgeIndex edge) { return has_confirmed_topology(edge, start_time); });
+    if (edges.empty() || side_edges.size() <= kMaxEarlySideQueries) {
+      edges.insert(edges.end(), side_edges.begin(), side_edges.end());
+    }
   }
   return edges;
 }
@@ -67,8 +75,9 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
 }  // namespace
 
 std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQuery& query,
-                                                  LedgerQueryReason query_reason, TimePoint since) {
-  std::vector<EdgeIndex> edges = check_obstacles(ted, query, query_reason, since, false);
+                                                  LedgerQueryReason query_reason, const Setup& setup) {
+  const TimePoint since = setup.round.confirmation_start;
+  std::vector<EdgeIndex> edges = check_obstacles(ted, query, query_reason, since, setup.started, false);
   const auto has_unknown_drains = [&](EdgeIndex edge) {
     const LedgerReport* report = ted.get_ledger_queries().find_report(edge, since);
     return report != nullptr && report->topology_digest == kUnknownDrainsDigest;
@@ -78,7 +87,7 @@ std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQue
   undrained.allows_drained = true;
   if (std::ranges::any_of(edges, has_unknown_drains) &&
       !ted.get_finder().find_path(ted.get_bandwidth(), undrained)) {
-    return check_obstacles(ted, undrained, query_reason, since, true);
+    return check_obstacles(ted, undrained, query_reason, since, setup.started, true);
   }
   return edges;
 }

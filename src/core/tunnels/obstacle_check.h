@@ -17,10 +17,10 @@ enum class LedgerQueryReason : std::uint8_t {
   kRefusal,      // Whatever could give the request a path counts.
 };
 
-// Returns the edges whose owners have not confirmed, in reply to a query from `since` on, that `query` has no
+// Returns the edges whose owners have not confirmed, in the present round of `setup`, that `query` has no
 // path.
 std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQuery& query,
-                                                  LedgerQueryReason query_reason, TimePoint since);
+                                                  LedgerQueryReason query_reason, const Setup& setup);
 
 // Returns the edges of `path` whose owners have not confirmed the free bandwidth that the TED shows.
 std::vector<EdgeIndex> list_unconfirmed_free_bandwidth(TeDatabase& ted, std::span<const EdgeIndex> path,

@@ -416,8 +416,7 @@ std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Setup& setup,
   } else if (query_reason == LedgerQueryReason::kDrainedPath) {
     query.allows_drained = query.allows_credited_drained = false;
   }
-  const TimePoint since = setup.round.confirmation_start;
-  std::vector<EdgeIndex> edges = list_unconfirmed_obstacles(ted_, query, query_reason, since);
+  std::vector<EdgeIndex> edges = list_unconfirmed_obstacles(ted_, query, query_reason, setup);
   // A link may be too full only for a partner that could move out of the way.
   std::size_t partner_count = 0;
   for (const Tunnel* partner :
@@ -426,7 +425,7 @@ std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Setup& setup,
         partner_count++ < kMaxConfirmedPartners) {
       TunnelQuery partner_query(*this, *partner, *partner->saved);
       partner_query.ignores_pending = setup.round.ignores_pending;
-      std::ranges::copy(list_unconfirmed_obstacles(ted_, partner_query, LedgerQueryReason::kOutage, since),
+      std::ranges::copy(list_unconfirmed_obstacles(ted_, partner_query, LedgerQueryReason::kOutage, setup),
                         std::back_inserter(edges));
     }
   }

@@ -83,9 +83,10 @@ PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedP
       .refuses_drained = drain_use == DrainUse::kLastAttempt
                              ? failure_count < kMaxImmediateRetries
                              : drain_use == DrainUse::kNoDrains || drain_use == DrainUse::kFewerDrains,
-      // Waiting at a full link costs up to a round trip, which a restoration spends only when it has no
-      // alternative.
-      .may_wait = setup.is_request() || setup.was_blocked || failure_count > kMaxImmediateRetries,
+      // Waiting at a full link costs up to a round trip, and holds the links before it. So only a request's
+      // first attempt waits, and a setup that has no alternative.
+      .may_wait = (setup.is_request() && failure_count == 0) || setup.was_blocked ||
+                  failure_count > kMaxImmediateRetries,
       .awaits_forwarder = setup.is_request() || setup.is_move(),
       .is_restoration = setup.is_restoration(),
       .detour_budget = path.detour_budget,

@@ -203,6 +203,30 @@ TEST_F(DryRuns, PrimaryCannotMoveOntoThePathOfItsSecondBackup) {
               ElementsAre("ok", "refused"));
 }
 
+// Each row needs the link that the next one leaves, which takes longer in all than one request waits.
+TEST_F(DryRuns, RowsOfOneWaveMakeRoomForEachOtherInAChain) {
+  constexpr int kTunnelCount = 6;
+  std::vector<ScenarioLink> links{{.name = "ha", .capacity_mbps = 10'000, .admin_groups = {"access"}}};
+  std::vector<TunnelRequest> rows;
+  const auto make_spec = [](int index) {
+    return TunnelSpec{.tail_end = "b",
+                      .bandwidth_mbps = 900,
+                      .constraints = {.include_admin_groups = {"access", "g" + std::to_string(index)}}};
+  };
+  for (int index = 0; index <= kTunnelCount; ++index) {
+    links.push_back({.name = "ab" + std::to_string(index), .admin_groups = {"g" + std::to_string(index)}});
+  }
+  start_network(links);
+  for (int index = 0; index < kTunnelCount; ++index) {
+    add_tunnel("h/t" + std::to_string(index), make_spec(index));
+    rows.push_back({"t" + std::to_string(index), "h", make_spec(index + 1)});
+  }
+
+  compare_runs(rows);
+
+  EXPECT_THAT(get_path("h/t0"), ElementsAre("ha", "ab1"));
+}
+
 TEST_F(DryRuns, MutualPairTakesTheBandwidthThatEachTunnelLeaves) {
   start_network({{"ab"}, {"ac"}});
   add_tunnel("a/main", {.tail_end = "b", .bandwidth_mbps = 600});
@@ -392,6 +416,12 @@ TEST(KnownSeedDryRuns, LetTheNextWaveOvertakeAVictim) {
 
 TEST(KnownSeedDryRuns, LetARestoreEndBeforeAVictimReturns) {
   EXPECT_GT(RandomTableTrial(50'841, /*scale=*/1).run_trial().uncertain_count, 0);
+}
+
+// An expected failure: see the open case in journal/dry-run-model.md.
+TEST(KnownSeedDryRuns, StillMissTheRefusalOfAMutualPair) {
+  EXPECT_NONFATAL_FAILURE(RandomTableTrial(15'100'465, /*scale=*/1).run_trial(),
+                          "t10 was predicted to be ok");
 }
 
 unsigned read_setting(const char* name, unsigned default_value) {
