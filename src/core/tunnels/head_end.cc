@@ -7,6 +7,8 @@
 namespace pomona {
 namespace {
 
+constexpr std::size_t kPrefetchDistance = 8;
+
 bool is_repair_overdue(const Tunnel& tunnel, TimePoint now) {
   return tunnel.state.find_repair() != nullptr && tunnel.state.find_repair()->deadline <= now;
 }
@@ -94,8 +96,13 @@ void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
 
 void HeadEnd::handle_messages() {
   do {
-    for (UpstreamMessage& message : signaling_.take_head_end_messages()) {
-      std::visit([this](auto& content) { handle_message(std::move(content)); }, message);
+    std::vector<UpstreamMessage> messages = signaling_.take_head_end_messages();
+    for (std::size_t index = 0; index < messages.size(); ++index) {
+      if (index + kPrefetchDistance < messages.size()) {
+        std::visit([this](const auto& content) { table_.prefetch_tunnel(content.lsp.tunnel); },
+                   messages[index + kPrefetchDistance]);
+      }
+      std::visit([this](auto& content) { handle_message(std::move(content)); }, messages[index]);
     }
     requests_.finish_writes();
   } while (signaling_.has_head_end_messages());
@@ -300,7 +307,12 @@ void HeadEnd::handle_message(RepairedMessage repaired) {
 void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
   std::ranges::sort(lost_edges);
   const auto is_lost = [&](EdgeIndex edge) { return std::ranges::binary_search(lost_edges, edge); };
-  for (const TunnelId id : table_.list_tunnels_on(lost_edges)) {
+  const std::vector<TunnelId> ids = table_.list_tunnels_on(lost_edges);
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    if (index + kPrefetchDistance < ids.size()) {
+      table_.prefetch_tunnel(ids[index + kPrefetchDistance]);
+    }
+    const TunnelId id = ids[index];
     Tunnel& tunnel = *table_.find(id);
     tunnel.for_each_lsp([&](const Lsp& lsp, LspRole role) {
       const auto edge = std::ranges::find_if(lsp.edges, is_lost);

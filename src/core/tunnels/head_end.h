@@ -107,7 +107,7 @@ class HeadEnd {
   RequestHandler requests_;
   TunnelPreviewer previewer_;
   TunnelTracer tracer_;
-  std::multimap<TimePoint, TunnelId> repair_deadlines_;
+  absl::btree_multimap<TimePoint, TunnelId> repair_deadlines_;
   TimePoint recent_repair_expiry_;
   std::uint64_t structure_version_ = 0;
 };

@@ -15,8 +15,18 @@ TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const
     : context_(context), settings_(settings), ted_(ted), own_id_(make_router_id(settings.name)) {}
 
 Tunnel* TunnelTable::find(TunnelId id) const {
-  const auto match = tunnels_.find(id);
-  return match == tunnels_.end() ? nullptr : match->second.get();
+  const auto match = tunnels_by_id_.find(id);
+  return match == tunnels_by_id_.end() ? nullptr : match->second;
+}
+
+void TunnelTable::prefetch_tunnel(TunnelId id) const {
+  if (const Tunnel* tunnel = find(id)) {
+    __builtin_prefetch(&tunnel->state);
+    __builtin_prefetch(&tunnel->active);
+    __builtin_prefetch(&tunnel->uncommitted);
+    __builtin_prefetch(&tunnel->change);
+    __builtin_prefetch(&tunnel->saved);
+  }
 }
 
 Tunnel* TunnelTable::find_saved(std::string_view name) const {
@@ -63,6 +73,7 @@ Tunnel& TunnelTable::find_or_insert(const std::string& name) {
   std::unique_ptr<Tunnel>& tunnel = tunnels_[id];
   if (!tunnel) {
     tunnel = std::make_unique<Tunnel>(Tunnel{id, name, context_.now.monotonic});
+    tunnels_by_id_.emplace(id, tunnel.get());
     tunnels_by_name_.emplace(tunnel->name, tunnel.get());
   }
   return *tunnel;
@@ -70,6 +81,7 @@ Tunnel& TunnelTable::find_or_insert(const std::string& name) {
 
 void TunnelTable::erase(TunnelId id) {
   if (const auto node = tunnels_.extract(id)) {
+    tunnels_by_id_.erase(id);
     tunnels_by_name_.erase(node.mapped()->name);
     set_indexed_edges(*node.mapped(), {});
   }
@@ -158,7 +170,7 @@ void TunnelTable::update_diversity(const Tunnel& tunnel) {
 
 bool TunnelTable::has_partner(TunnelId tunnel, const Demand& demand) const {
   return naming_partners_.contains(tunnel) ||
-         (demand.diverse_from && tunnels_.contains(*demand.diverse_from));
+         (demand.diverse_from && tunnels_by_id_.contains(*demand.diverse_from));
 }
 
 std::vector<Tunnel*> TunnelTable::find_partners(TunnelId tunnel, std::optional<TunnelId> named) const {

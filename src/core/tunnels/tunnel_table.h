@@ -23,6 +23,8 @@ class TunnelTable {
   [[nodiscard]] RouterId get_own_id() const { return own_id_; }
 
   [[nodiscard]] Tunnel* find(TunnelId id) const;
+  // For a loop over many tunnels, which would otherwise wait for memory most of the time.
+  void prefetch_tunnel(TunnelId id) const;
   [[nodiscard]] Tunnel* find_saved(std::string_view name) const;
   [[nodiscard]] tl::unexpected<CommandError> make_not_found(std::string_view name) const;
   // Refuses a diverse_from that names no saved tunnel, unless `existing`, which may be null, already has it.
@@ -78,6 +80,7 @@ class TunnelTable {
   const TeDatabase& ted_;
   const RouterId own_id_;
   absl::btree_map<TunnelId, std::unique_ptr<Tunnel>> tunnels_;
+  absl::flat_hash_map<TunnelId, Tunnel*> tunnels_by_id_;
   absl::flat_hash_map<EdgeIndex, absl::flat_hash_set<TunnelId>> tunnels_by_edge_;
   absl::btree_set<TunnelId> unindexed_tunnels_;  // `tunnels_by_edge_` may lack their edges.
   std::map<std::string_view, const Tunnel*> tunnels_by_name_;
