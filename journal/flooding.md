@@ -115,3 +115,11 @@ PathErr corrects the view. So only decreases of under a half wait longer, and ro
 
 It was measured only together with the cheaper install ([scale.md](scale.md#growth)). It changes nothing up to 2,000 routers, and
 little under churn, where half of the changes free bandwidth.
+
+## Records that miss their slot
+
+On a saturated machine a round's records reach the root one by one. Each left again after 10 ms, and cost a frame on each of the tree's 599 links. A batch that took several slices to install was also relayed in as many frames.
+Now the root holds late records for 50 ms, other routers hold those for their children for 100 ms, and a batch is relayed once it is installed. A burst of `pomona-600` on 16 cores then took 8,700 and 10,100 flood frames,
+or 13,100 and 17,900 with the overload policy's earlier batching. It was not measured without this change on the same commit.
+
+Decoding on first use stays unbuilt: a repair's search would then decode up to 600 records, about 1 ms, at the worst moment.

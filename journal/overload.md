@@ -249,3 +249,33 @@ Two runs of `60a4b9d` with `--no-plans` finished after 120 and 149 s with every 
 unexpected adjacency losses, and 4,619 and 44,120 violations. So planning probably prevents the recovery, but is not the only cause of the violations.
 
 On 8 cores, one run of `60a4b9d` lost no adjacency and had 9 violations, all `unconfirmed`. Afterwards 1.99, 1.62 and 1.60 cores were busy in three samples of 5 s, with 45,000 idle tunnels.
+
+## Removing one measure at a time
+
+The batching began at a lag of 2 ms and outlasted the load by seconds, so it held each hop of an ordinary burst. `pomona-600` on 16 cores, one run each with two bursts, and a third with a conduit's cut 100 ms into it:
+
+| The batching starts at | Bursts, ms | The third, ms | Its cut's p99, ms | CPU time of the run, s |
+| --- | --- | --- | --- | --- |
+| 2 ms | 900; 749 | 1,424 | 166 | 347 |
+| 12 ms | 503; 420 | 635 | 95 | 320 |
+
+Each row below is one run of the initial load, a cut and a burst on 4 cores, with datagram keepalives and incremental plans. Four labs ran at once, each on its own cores and in `/dev/shm`, beside builds.
+No run lost an adjacency after its cold start. Nearly all violations are working tunnels that read `unconfirmed`.
+
+| Variant | Violations | The cut's p99, ms | CPU time, s |
+| --- | --- | --- | --- |
+| All measures, and planning suspended | 0 | 781 | 275 |
+| They end 1 s after the last late slice | 2 | 820 | 317 |
+| ... and no state for a sustained overload | 0 | 676 | 328 |
+| ... ... and moves are never suspended | 64 | | |
+| ... ... and, instead, planning gets one slice in each batch | 19,467 | | |
+| As the last row, but every threshold at 12 ms | 752 | 1,014 | 353 |
+| ... and inputs never wait | 20,944 | 586 | 455 |
+| ... and, instead, unchanged age limits and no suspension of moves | 1,630 | Over 2,000 | 347 |
+
+- **Inputs must wait** on a saturated machine. I had expected batches at the sender to suffice, but each neighbor's batch is a wake-up of its own. The price is that a repair may meet a sleeping router until the notice has passed.
+- **Planning must nearly stop.** One slice of 250 µs in each batch looked harmless, and was the worst variant. It now gets one in 25.
+- **One threshold does not fit both.** So the batching needs 12 ms in the first second, and 2 ms afterwards.
+- The cancellation of moves in a sustained overload showed no gain here. It stays, because this short workload has one repair, and the [earlier runs](bugs/overload_collapses_network.md) needed it after several.
+- Not removed: the longer leases and timeouts.
+- Not built: slower admission at the API. A burst enters within 20 ms, before any router has measured a lag.

@@ -24,3 +24,13 @@ The order of the work inside one router cannot help, since the kernel shares the
 | --- | --- | --- |
 | None | 173; 230 | Over 2,000, twice |
 | The window, its notice, the withdrawal at 80 ms, and batching at the sender | 63 | 235 |
+
+## The notice in a quiet network
+
+At first every router sent the notice on its tree links. For one link's cut in a quiet network, the 430 routers that repair nothing then had 40% of the CPU time until the p99, their keepalives included.
+So only a router that has worked on a request, a move or a plan in the last 100 ms starts a frame for it.
+
+## What remains
+
+- The API's handlers run in the window, and took about a tenth of it in a burst. Stopping them would also delay the delivery of events.
+- If the repairs outlast 80 ms, as a site's do on 16 cores, the withdrawal's flood takes a fifth of the CPU time from them. A later withdrawal would miss the 200 ms for routes: in a burst on 16 cores they took 165 and 186 ms.

@@ -28,13 +28,15 @@ void TopologyThrottle::record_flush(TimePoint now) {
 TimePoint compute_bandwidth_flush_time(Instant now, Duration round_interval, const FloodingTopology& topology,
                                        FloodingRole role) {
   const Duration upward_time = round_interval * 2 / 5;
-  const Duration hold_time = round_interval / 20;
+  Duration hold_time = round_interval / 20;
   Duration slot_phase{};
   if (role == FloodingRole::kParent) {
     slot_phase = upward_time * (topology.max_depth - topology.own_depth) / std::max(1U, topology.max_depth);
   } else if (role == FloodingRole::kChild) {
     // Below the root this is a timeout: the parent sends nothing if only this subtree has changed.
     slot_phase = topology.own_depth == 0 ? upward_time : 2 * upward_time;
+    // A frame to a child costs one on each link below it. Records from there join the root's next batch.
+    hold_time = topology.own_depth == 0 ? round_interval / 4 : round_interval / 2;
   }
   // The tolerance keeps a timer that fires just before its tick on the wall clock in the new round.
   const Duration tolerance = round_interval / 200;

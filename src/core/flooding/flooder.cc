@@ -116,7 +116,8 @@ void Flooder::run_timers(const Synchronizer::Activity& activity) {
   }
   schedule_topology();
   update_flooding_topology();
-  schedule_bandwidth(activity.has_bandwidth_from_parent);
+  // A batch that takes several slices is relayed as one.
+  schedule_bandwidth(activity.has_bandwidth_from_parent && !synchronizer_.has_backlog());
 }
 
 bool Flooder::needs_frame(LinkId link) const {

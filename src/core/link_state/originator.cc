@@ -95,8 +95,8 @@ void Originator::run_timers() {
   if (has_unchecked_bandwidth_ && bandwidth_check_at_ == kNever) {
     bandwidth_changed_at_ = context_.now;
     // Each record costs every router CPU time, so a router that runs late skips the urgent rounds.
-    bandwidth_check_at_ =
-        get_due_time(context_.overload.is_batching() ? Urgency::kOrdinary : Urgency::kUrgent);
+    const bool is_late = context_.overload.get_timeout_grace() > Duration{};
+    bandwidth_check_at_ = get_due_time(is_late ? Urgency::kOrdinary : Urgency::kUrgent);
   }
 }
 

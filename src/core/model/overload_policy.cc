@@ -15,9 +15,12 @@ using std::chrono::seconds;
 // The other work runs for at least this long between two windows, so a series of failures cannot stop it.
 constexpr Duration kMinRepairWindowGap = milliseconds(50);
 
-// The thresholds of the states.
-constexpr Duration kBatchingLag = milliseconds(2);
-constexpr Duration kSaturationLag = 3 * kBatchingLag;
+constexpr Duration kToleratedLag = milliseconds(2);
+constexpr Duration kSaturationLag = milliseconds(6);
+// A burst is over soon, and a wait at each hop would only lengthen it. So for this long, the batching needs a
+// far higher lag.
+constexpr Duration kMaxBurstTime = seconds(1);
+constexpr Duration kToleratedBurstLag = milliseconds(12);
 constexpr Duration kSustainedOverloadTime = seconds(10);
 
 // Longer than a restoration on a machine with cores to spare, so that none starts the batching, and short
@@ -26,13 +29,16 @@ constexpr Duration kRiseTime = milliseconds(250);
 // The batching itself lowers the lag, while the load may go on.
 constexpr Duration kDecayTime = seconds(2);
 
-// On a saturated machine, no router runs on time for this long.
+// On a saturated machine, no router runs on time for this long. So all measures then end at once.
 constexpr Duration kMaxLoadGap = seconds(1);
 
 // The delay rises steeply, since a short wait adds a wake-up.
 constexpr int kBatchingDelayPerLag = 32;
 // The default keepalive_interval: all payload then joins the keepalives, and adds no wake-up or frame.
 constexpr Duration kMaxBatchingDelay = milliseconds(200);
+
+// With one slice of planning in each batch, 600 routers on 4 cores let evidence expire.
+constexpr int kPlanningPausePerBatch = 25;
 
 constexpr int kTimeoutGracePerLag = 1000;
 constexpr Duration kMaxTimeoutGrace = seconds(3);
@@ -56,20 +62,8 @@ constexpr Duration kMoveWindowTimesLag = seconds(16);
 
 }  // namespace
 
-OverloadPolicy::OverloadPolicy() : max_batching_delay_(kMaxBatchingDelay) {}
-
-// A lease waits for a batch at each end of its link, so a short hold_time limits each batch to a third of the
-// lease's slack.
 void OverloadPolicy::reconfigure(const RouterSettings& settings) {
-  hold_time_ = settings.timers.hold_time;
-  max_batching_delay_ = kMaxBatchingDelay;
-  if (const Timers& timers = settings.timers; timers.hold_time < Timers{}.hold_time) {
-    for (const LinkSettings& link : settings.links) {
-      const Duration slack = timers.hold_time - timers.keepalive_interval - 2 * link.delay;
-      max_batching_delay_ = std::clamp(slack / 3, Duration{}, max_batching_delay_);
-    }
-  }
-  update_decisions();
+  hold_time_ = get_lease_timers(settings.timers).hold_time;
 }
 
 void OverloadPolicy::record_slice(TimePoint due_time, TimePoint now) {
@@ -77,14 +71,27 @@ void OverloadPolicy::record_slice(TimePoint due_time, TimePoint now) {
   const Duration lag = std::min(now - due_time, 2 * kMaxWakeupDelay);
   const Duration sample = std::min(lag, std::exchange(last_lag_, lag));
   is_shedding_load_ = sample > kMaxWakeupDelay;
-  last_saturation_time_ = sample > kSaturationLag ? now : last_saturation_time_;
   const Duration elapsed = std::min(now - std::exchange(last_sample_time_, now), kDecayTime / 4);
   const Duration averaging_time = sample > average_lag_ ? kRiseTime : kDecayTime;
   const Duration weight = std::min(elapsed, averaging_time / 4);
   average_lag_ += (sample - average_lag_) * weight.count() / averaging_time.count();
-  overload_time_ = std::clamp(overload_time_ + (is_batching() ? elapsed : -elapsed), Duration{},
-                              2 * kSustainedOverloadTime);
-  update_decisions();
+  if (sample > kToleratedLag) {
+    last_late_time_ = now;
+    overload_time_ += average_lag_ > kToleratedLag ? elapsed : Duration{};
+  } else if (lag <= kToleratedLag && now >= last_late_time_ + kMaxLoadGap) {
+    average_lag_ = std::min(average_lag_, kToleratedLag / 2);
+    overload_time_ = peak_tick_lag_ = lost_tick_time_ = {};
+    planning_time_ = TimePoint::min();
+  }
+  const Duration batching_lag = overload_time_ < kMaxBurstTime ? kToleratedBurstLag : kToleratedLag;
+  batching_delay_ =
+      std::clamp(kBatchingDelayPerLag * (average_lag_ - batching_lag), Duration{}, kMaxBatchingDelay);
+  timeout_grace_ =
+      std::clamp(kTimeoutGracePerLag * (average_lag_ - kToleratedLag), Duration{}, kMaxTimeoutGrace);
+}
+
+void OverloadPolicy::record_planning(TimePoint now) {
+  planning_time_ = now + kPlanningPausePerBatch * batching_delay_;
 }
 
 void OverloadPolicy::record_tick(TimePoint due_time, TimePoint now) {
@@ -110,63 +117,34 @@ TimePoint OverloadPolicy::get_start_time(WorkClass work_class) const {
   if (work_class <= WorkClass::kRestoration) {
     return TimePoint::min();
   }
-  return work_class == WorkClass::kPlanning && !is_admitted(work_class) ? kNever : repair_window_end_;
-}
-
-void OverloadPolicy::update_decisions() {
-  if (overload_time_ >= kSustainedOverloadTime) {
-    state_ = OverloadState::kSustained;
-  } else if (average_lag_ > kSaturationLag) {
-    state_ = OverloadState::kSaturated;
-  } else {
-    state_ = is_batching() ? OverloadState::kBatching : OverloadState::kNormal;
-  }
-  const Duration excess_lag = std::max(average_lag_ - kBatchingLag, Duration{});
-  batching_delay_ = std::min(kBatchingDelayPerLag * excess_lag, max_batching_delay_);
-  timeout_grace_ = std::min(kTimeoutGracePerLag * excess_lag, kMaxTimeoutGrace);
+  return work_class == WorkClass::kPlanning ? std::max(planning_time_, repair_window_end_)
+                                            : repair_window_end_;
 }
 
 bool OverloadPolicy::is_admitted(WorkClass work_class) const {
-  switch (work_class) {
-    case WorkClass::kMove:
-      return average_lag_ <= kSaturationLag;
-    case WorkClass::kPlanning:
-      // Some steps of a plan take over 10 ms, for which a router on a saturated machine would lose its
-      // leases.
-      return state_ == OverloadState::kNormal;
-    default:
-      return true;
-  }
+  return work_class != WorkClass::kMove || average_lag_ <= kSaturationLag;
 }
 
 Duration OverloadPolicy::get_input_delay(TimePoint now) const {
-  return now < repair_window_end_ || now >= last_saturation_time_ + kMaxLoadGap
-             ? Duration{}
-             : std::clamp(kBatchingDelayPerLag * (average_lag_ - kSaturationLag), Duration{},
-                          batching_delay_);
+  return now < repair_window_end_ ? Duration{}
+                                  : std::clamp(kBatchingDelayPerLag * (average_lag_ - kSaturationLag),
+                                               Duration{}, batching_delay_);
 }
 
-bool OverloadPolicy::is_batching() const {
-  return average_lag_ > kBatchingLag;
-}
-
-// The average lag stays high for seconds after the last late slice, so it cannot answer this.
 bool OverloadPolicy::is_sustained_after(TimePoint time) const {
-  return state_ == OverloadState::kSustained && last_saturation_time_ > time;
+  return overload_time_ >= kSustainedOverloadTime && last_late_time_ > time;
 }
 
 // A router that runs late delays its own echoes, and its neighbors probably share its machine. Ending their
 // adjacencies would add to the load. P3 rests on evidence, so a longer lease costs only time.
 LeaseGrace OverloadPolicy::get_lease_grace() const {
-  // The first term outlasts the lag, for the next burst. The second applies only while ticks keep slipping.
+  // The first term outlasts short gaps in the load. The second applies only while ticks keep slipping.
   const Duration grace =
       std::min(hold_time_, std::max(kLeaseGracePerTickLag * peak_tick_lag_, timeout_grace_)) +
       kLeaseGracePerLostTime * lost_tick_time_;
   // On a machine that stays saturated, any router may stall for seconds after one long slice.
-  return {.base = state_ == OverloadState::kSustained ? std::max(grace, timeout_grace_) : grace,
-          .max_renewal_grace = last_sample_time_ < last_saturation_time_ + kMaxLoadGap
-                                   ? kRenewalGracePerTimeoutGrace * timeout_grace_
-                                   : Duration{}};
+  return {.base = overload_time_ >= kSustainedOverloadTime ? std::max(grace, timeout_grace_) : grace,
+          .max_renewal_grace = kRenewalGracePerTimeoutGrace * timeout_grace_};
 }
 
 // The message may pass two routers that wake up late, and each router may hold it and its answer for a batch.

@@ -1,8 +1,9 @@
-// Everything that a router does differently when it is short of CPU time. The input is the lag: how long the
-// router waits for a core. No other module reads the lag. See journal/overload.md.
+// Everything that a router does differently when it is short of CPU time, or while a failure's repairs need
+// it. The input is the lag: how long the router waits for a core. No other module reads the lag. See
+// journal/overload.md and journal/repair-precedence.md.
 //
-// A wake-up or a frame costs far more CPU time than a message in it. So a router that runs late runs less
-// often, and handles more in each run, like a network interface with adaptive interrupt moderation.
+// A wake-up or a frame costs far more CPU time than a message in it. So a router that keeps running late runs
+// less often, and handles more in each run, like a network interface with adaptive interrupt moderation.
 #pragma once
 
 #include <algorithm>
@@ -14,15 +15,8 @@ namespace pomona {
 
 struct RouterSettings;
 
-// How long the repairs of a failure have precedence over all other work. See journal/repair-precedence.md.
+// How long the repairs of a failure have precedence over all other work.
 inline constexpr Duration kRepairWindow = std::chrono::milliseconds(110);
-
-enum class OverloadState : std::uint8_t {
-  kNormal,     // The machine has cores to spare.
-  kBatching,   // Inputs and frames wait for each other.
-  kSaturated,  // Optional moves are suspended too.
-  kSustained,  // The overload has lasted for seconds. This state outlasts gaps in the load.
-};
 
 // What a router adds to the hold time of its leases.
 struct LeaseGrace {
@@ -32,12 +26,13 @@ struct LeaseGrace {
 
 class OverloadPolicy {
  public:
-  OverloadPolicy();
   void reconfigure(const RouterSettings& settings);
-  // A slice that was due at `due_time` begins at `now`. The results below change only in these calls.
+  // A slice that was due at `due_time` begins at `now`.
   void record_slice(TimePoint due_time, TimePoint now);
   // The same for a keepalive tick, whose lag delays the echoes on which the leases rest.
   void record_tick(TimePoint due_time, TimePoint now);
+  // Planning has had a slice at `now`.
+  void record_planning(TimePoint now);
 
   // A link with LSPs has failed, here or elsewhere, and its repairs have precedence for `length`, which is
   // limited to kRepairWindow. Returns false if the last window is still open, or has only just ended.
@@ -52,24 +47,22 @@ class OverloadPolicy {
   // Until this time, output that no repair waits for starts no frame and no storage write.
   [[nodiscard]] TimePoint get_flush_time() const { return std::max(repair_window_end_, batch_end_); }
 
-  [[nodiscard]] OverloadState get_state() const { return state_; }
-  // Whether optional work of `work_class` may start. Only kMove and kPlanning are ever refused.
+  // Whether optional work of `work_class` may start. Only kMove is ever refused.
   [[nodiscard]] bool is_admitted(WorkClass work_class) const;
-  [[nodiscard]] bool is_batching() const;
+  [[nodiscard]] bool is_batching() const { return batching_delay_ > Duration{}; }
   // False while a missing answer is more likely queued than lost, so that a repetition would add to the load.
-  [[nodiscard]] bool allows_retransmission() const { return !is_batching(); }
+  [[nodiscard]] bool allows_retransmission() const { return timeout_grace_ == Duration{}; }
   // Whether the API refuses calls that would add to the load.
   [[nodiscard]] bool is_shedding_load() const { return is_shedding_load_; }
-  // Whether the overload is sustained, and a slice after `time` still found the machine saturated.
+  // Whether the overload has lasted for many seconds, and a slice after `time` was still late.
   [[nodiscard]] bool is_sustained_after(TimePoint time) const;
 
   // How long deferrable output and timers may wait for others.
   [[nodiscard]] Duration get_batching_delay() const { return batching_delay_; }
-  // How long inputs may wait for others. It is 0 unless the router is saturated, since a sleeping host
-  // cannot tell a repair from the rest.
+  // How long inputs may wait for others. It needs a higher lag, since a sleeping host cannot tell a repair
+  // from the rest.
   [[nodiscard]] Duration get_input_delay(TimePoint now) const;
   // What a timeout adds, since the peer probably shares the machine and a repetition would add to the load.
-  // Records that every router must apply wait as long.
   [[nodiscard]] Duration get_timeout_grace() const { return timeout_grace_; }
   [[nodiscard]] LeaseGrace get_lease_grace() const;
   // The timeout of a message and its answer, which cross `hop_count` links with `round_trip` in all.
@@ -80,24 +73,21 @@ class OverloadPolicy {
   [[nodiscard]] std::int64_t get_move_window() const;
 
  private:
-  void update_decisions();
-
-  Duration max_batching_delay_;
   Duration hold_time_{};
 
   TimePoint repair_window_end_ = TimePoint::min();
   TimePoint batch_end_ = TimePoint::min();
+  TimePoint planning_time_ = TimePoint::min();  // Planning pauses until then.
 
   Duration average_lag_{};
   Duration last_lag_{};
-  Duration overload_time_{};  // Counts up while the router is batching, and down otherwise.
+  Duration overload_time_{};  // For how long slices have been late.
   TimePoint last_sample_time_;
-  TimePoint last_saturation_time_;
+  TimePoint last_late_time_;
   Duration peak_tick_lag_{};   // It decays by an eighth with each tick.
   Duration lost_tick_time_{};  // The sum of the ticks' lags, which halves with each tick.
   bool was_tick_late_ = false;
 
-  OverloadState state_ = OverloadState::kNormal;
   bool is_shedding_load_ = false;
   Duration batching_delay_{};
   Duration timeout_grace_{};

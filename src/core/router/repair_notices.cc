@@ -8,7 +8,20 @@ namespace {
 // Each link shortens the window by at least this, so no notice circles forever.
 constexpr Duration kMinTransitTime = std::chrono::microseconds(500);
 
+// In a quiet network the notices would cost more than the work that they defer.
+constexpr Duration kBusyTime = std::chrono::milliseconds(100);
+
 }  // namespace
+
+void RepairNotices::record_slice() {
+  const WorkBudget& budget = context_.budget;
+  const WorkUnits units = budget.get_total_units(WorkClass::kRequest) +
+                          budget.get_total_units(WorkClass::kMove) +
+                          budget.get_total_units(WorkClass::kPlanning);
+  if (std::exchange(deferrable_units_, units) != units) {
+    busy_until_ = context_.now.monotonic + kBusyTime;
+  }
+}
 
 void RepairNotices::handle_frame(LinkId link, const wire::Frame& frame) {
   if (frame.flooding().repair_window_us() == 0) {
@@ -21,8 +34,9 @@ void RepairNotices::handle_frame(LinkId link, const wire::Frame& frame) {
 }
 
 bool RepairNotices::needs_frame(LinkId link) const {
-  return get_remaining_time() > Duration{} && std::ranges::count(unnotified_links_, link) > 0 &&
-         link_state_.is_in_flooding_topology(link) && link_state_.get_send_budgets(link).signaling_bytes > 0;
+  return starts_frames_ && get_remaining_time() > Duration{} &&
+         std::ranges::count(unnotified_links_, link) > 0 && link_state_.is_in_flooding_topology(link) &&
+         link_state_.get_send_budgets(link).signaling_bytes > 0;
 }
 
 void RepairNotices::fill_frame(LinkId link, wire::Frame& frame) {
@@ -34,6 +48,7 @@ void RepairNotices::fill_frame(LinkId link, wire::Frame& frame) {
 
 void RepairNotices::open_window(Duration length) {
   if (context_.overload.open_repair_window(context_.now.monotonic, length)) {
+    starts_frames_ = context_.now.monotonic < busy_until_;
     unnotified_links_.clear();
     for (const LinkLedger& link : ledger_.get_links()) {
       unnotified_links_.push_back(link.get_id());

@@ -1,7 +1,7 @@
 // Tells other routers that repairs have precedence, since they may share cores and links with the repairs.
 //
-// A notice holds only the remaining time. It starts a frame on the links of the flooding topology, and joins
-// the next frame on the others, so the repairs themselves carry it around a broken tree. It is a hint: a lost
+// A notice holds only the remaining time. A busy router sends it on the links of the flooding topology. It
+// also joins any other frame, so the repairs themselves carry it around a broken tree. It is a hint: a lost
 // notice costs only time. See journal/repair-precedence.md.
 #pragma once
 
@@ -15,6 +15,8 @@ class RepairNotices {
   RepairNotices(Context& context, const Ledger& ledger, const LinkState& link_state)
       : context_(context), ledger_(ledger), link_state_(link_state) {}
 
+  // Call it after the work of each slice.
+  void record_slice();
   // An own link has failed.
   void handle_failure() { open_window(kRepairWindow); }
   // Requires an adjacency on `link`.
@@ -30,6 +32,9 @@ class RepairNotices {
   Context& context_;
   const Ledger& ledger_;
   const LinkState& link_state_;
+  WorkUnits deferrable_units_ = 0;  // Spent on requests, moves and plans so far.
+  TimePoint busy_until_ = TimePoint::min();
+  bool starts_frames_ = false;            // The router was busy when the last window opened.
   std::vector<LinkId> unnotified_links_;  // No notice of the last window has crossed them.
 };
 

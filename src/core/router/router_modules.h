@@ -46,6 +46,7 @@ struct Router::Modules {
   void rebuild_search_index();
   void run_head_end();
   void run_congestion_control();
+  void run_planning();
   void run_flooding();
   void flush_request_log();
   [[nodiscard]] bool has_log_output() const;

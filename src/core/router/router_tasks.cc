@@ -64,7 +64,7 @@ void Router::Modules::add_tasks() {
   planning_task = scheduler.add_task({.work_class = WorkClass::kPlanning,
                                       .is_deferrable = true,
                                       .get_deadline = [this] { return planning.get_next_deadline(); },
-                                      .run = [this] { planning.run_due_work(); }});
+                                      .run = [this] { run_planning(); }});
   scheduler.add_task({.work_class = WorkClass::kRequest,
                       .get_deadline = [this] { return restart.get_next_deadline(); },
                       .run = [this] { restart.run_due_work(); }});
@@ -75,6 +75,7 @@ void Router::Modules::add_tasks() {
                                       .run = [this] { run_flooding(); }});
   scheduler.add_task({.work_class = WorkClass::kRequest,
                       .trigger = TaskTrigger::kChange,
+                      .is_deferrable = true,
                       .get_deadline = [this] { return log.get_next_deadline(); },
                       .run = [this] { flush_request_log(); }});
 }
@@ -136,6 +137,14 @@ void Router::Modules::run_congestion_control() {
   propagate_ledger_changes();
 }
 
+void Router::Modules::run_planning() {
+  const WorkUnits earlier_units = context.budget.get_spent_units();
+  planning.run_due_work();
+  if (context.budget.get_spent_units() > earlier_units) {
+    context.overload.record_planning(context.now.monotonic);
+  }
+}
+
 void Router::Modules::run_flooding() {
   if (link_state.run_flooding_timers()) {
     scheduler.record_change();
@@ -183,6 +192,7 @@ void Router::Modules::plan_next_slice(bool is_flushing) {
   if (is_flushing) {
     context.overload.set_batch_end(context.now.monotonic + batching_delay);
   }
+  repair_notices.record_slice();
   TimePoint output_time = !is_flushing && has_log_output() ? context.overload.get_flush_time() : kNever;
   for (const LinkLedger& link : ledger.get_links()) {
     output_time = std::min(output_time, get_payload_time(link.get_id()));

@@ -80,10 +80,13 @@ SliceTimes TaskScheduler::plan_next_slice(TimePoint output_time, Duration batchi
   TimePoint batch_end = std::clamp(output_time, now, now + batching_delay);
   for (TaskIndex index = 0; index < tasks_.size(); ++index) {
     const Task& task = tasks_[index];
-    if (phase_ != Phase::kQuiet || run_mask_.test(index)) {
+    const TimePoint start_time = get_start_time(task);
+    if (phase_ != Phase::kQuiet && task.trigger == TaskTrigger::kChange && now < start_time) {
+      deadlines_[index] = start_time;  // It has missed a change.
+    } else if (phase_ != Phase::kQuiet || run_mask_.test(index)) {
       deadlines_[index] = task.get_deadline();
     }
-    const TimePoint deadline = std::max(deadlines_[index], get_start_time(task));
+    const TimePoint deadline = std::max(deadlines_[index], start_time);
     times.next_deadline = std::min(times.next_deadline, deadline);
     batch_end =
         std::min(batch_end, get_batching_limit(get_batching(task.work_class), deadline, now, batching_delay));

@@ -192,7 +192,6 @@ TEST_F(OverloadTest, ShortOverloadOnlyPostponesTheReoptimizationAfterARepair) {
   EXPECT_NE(get_path("a/t"), detour);
 }
 
-// The average lag stays above its limits for seconds after the last late slice.
 TEST_F(OverloadTest, OverloadThatHasEndedCancelsNoReoptimization) {
   start_network(make_diamond());
   cut_link("bd");
@@ -256,19 +255,32 @@ TEST_F(OverloadTest, RestorationAcrossLateRoutersIsNotRepeated) {
   EXPECT_EQ(get_path("a/t").size(), kLinkCount);
 }
 
-TEST_F(OverloadTest, PlanningWaitsOutAGapInASustainedOverload) {
+TEST_F(OverloadTest, PlanningGoesOnInASustainedOverload) {
   start_network({{.name = "ab", .srlgs = {"conduit"}}, {.name = "ab2", .metric = 20}});
   const auto count_plans = [this] {
     return get_status("a").counters.at("plans_computed") + get_status("b").counters.at("plans_computed");
   };
-  alternate_routers(50, 250ms);
+  run_with_late_routers(12s, {"a", "b"});
   const std::uint64_t initial_count = count_plans();
-  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 100});
-  // The lag decays within 10 s.
-  run_for(15s);
-  EXPECT_EQ(count_plans(), initial_count);
-  run_for(10s);
+  submit_put("a/t", {.tail_end = "b", .bandwidth_mbps = 100});
+  run_with_late_routers(15s, {"a", "b"});
   EXPECT_GT(count_plans(), initial_count);
+}
+
+TEST_F(OverloadTest, BriefPausesDelayNoLaterDetection) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  const std::array routers{"a", "b", "c", "d"};
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    std::ranges::for_each(routers, [this](const char* router) { apply_action(PauseRouterAction{router}); });
+    run_for(500ms);
+    std::ranges::for_each(routers, [this](const char* router) { apply_action(ResumeRouterAction{router}); });
+    run_for(3ms);
+  }
+  run_for(1500ms);
+  cut_link("bd", CutMode::kSilent);
+  run_for(850ms);
+  EXPECT_EQ(get_path("a/t"), (LinkNames{"ac", "cd"}));
 }
 
 TEST_F(OverloadTest, RouterThatRunsLateExtendsItsLeasesUntilItRunsOnTime) {
@@ -372,7 +384,7 @@ TEST_F(OverloadTest, WavesOfRequestsBesideHeavyKeepalivesLeaveEveryTunnelConfirm
 // Requests and moves have timeouts, so the batching must not delay work that remains after a slice.
 TEST_F(OverloadTest, LateHeadEndGoesOnWithRemainingWork) {
   start_network({{"ab", 4000}});
-  alternate_routers(4, 250ms);  // The lag then takes about a request timeout to decay.
+  alternate_routers(4, 250ms);
   std::vector<PendingReply> replies(4000);
   for (std::size_t index = 0; index < replies.size(); ++index) {
     replies[index] = submit_put(fmt::format("a/t{}", index), {.tail_end = "b", .bandwidth_mbps = 1});
@@ -406,6 +418,7 @@ TEST_F(OverloadTest, RequestThatTimesOutOnLateRoutersLeavesItsVictimUp) {
   apply_action(PauseRouterAction{"a"});
   const PendingReply reply = submit_put("a/t", spec);
   apply_action(ResumeRouterAction{"a"});
+  run_with_late_routers(5s, {"a", "b", "c", "d", "e", "f", "g", "h", "i"});
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "timeout");
   run_for(10s);
   EXPECT_EQ(get_down_count("a/victim"), down_count);

@@ -36,7 +36,16 @@ class PrecedenceTest : public Scenario {
   const LinkNames bypass{"ac", "cd"};
 };
 
+TEST_F(PrecedenceTest, IdleRoutersStartNoFrameForTheNotice) {
+  cut_link("bd");
+  run_for(10ms);
+  submit_put("f/t", spec);
+  run_for(5ms);
+  EXPECT_EQ(count_setups("f"), 1);
+}
+
 TEST_F(PrecedenceTest, RequestAtADistantRouterWaitsForTheRepairWindow) {
+  add_tunnel("d/busy", spec);
   cut_link("bd");
   run_for(10ms);
   const PendingReply reply = submit_put("f/t", spec);
@@ -48,6 +57,7 @@ TEST_F(PrecedenceTest, RequestAtADistantRouterWaitsForTheRepairWindow) {
 }
 
 TEST_F(PrecedenceTest, FailureOfALinkWithoutTunnelsDelaysNoRequest) {
+  add_tunnel("d/busy", spec);
   cut_link("cd");
   run_for(10ms);
   const PendingReply reply = submit_put("f/t", spec);
@@ -56,11 +66,12 @@ TEST_F(PrecedenceTest, FailureOfALinkWithoutTunnelsDelaysNoRequest) {
 }
 
 TEST_F(PrecedenceTest, SecondFailureDoesNotExtendTheWindow) {
-  add_tunnel("e/u", {.tail_end = "d", .bandwidth_mbps = 1});
+  add_tunnel("d/busy", spec);
   cut_link("bd");
   run_for(10ms);
   const PendingReply reply = submit_put("f/t", spec);
   run_for(kRepairWindow - 20ms);
+  ASSERT_FALSE(reply->has_value());
   cut_link("de");
   run_for(25ms);
   EXPECT_EQ(get_outcome(reply->value()), "ok");

@@ -9,21 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Duration measure_max_batching_delay(const Timers& timers) {
-  OverloadPolicy policy;
-  policy.reconfigure({.links = {{.delay = 1ms}, {.delay = 8ms}}, .timers = timers});
-  for (TimePoint now{1h}; now < TimePoint(1h + 10s); now += 100ms) {
-    policy.record_slice(now - 50ms, now);
-  }
-  return policy.get_batching_delay();
-}
-
-TEST(OverloadPolicy, BatchesAtBothEndsOfALinkLeaveALeaseAThirdOfItsSlack) {
-  EXPECT_EQ(measure_max_batching_delay({}), 200ms);
-  EXPECT_EQ(measure_max_batching_delay({.keepalive_interval = 20ms, .hold_time = 60ms}), 8ms);
-  EXPECT_EQ(measure_max_batching_delay({.keepalive_interval = 50ms, .hold_time = 750ms}), 200ms);
-}
-
 class OverloadPolicyTest : public testing::Test {
  protected:
   OverloadPolicyTest() { policy.reconfigure({}); }
@@ -52,29 +37,46 @@ TEST_F(OverloadPolicyTest, OneStallChangesNothing) {
   run_with_lag(100ms, 5s);
   record_ticks(1, 5s);
 
-  EXPECT_EQ(policy.get_state(), OverloadState::kNormal);
-  EXPECT_TRUE(policy.is_admitted(WorkClass::kPlanning));
   EXPECT_FALSE(policy.is_shedding_load());
   EXPECT_EQ(policy.get_batching_delay(), 0ms);
   EXPECT_EQ(policy.get_lease_grace().base, 0ms);
   EXPECT_EQ(policy.get_path_timeout(5, 30ms), 230ms);
 }
 
-TEST_F(OverloadPolicyTest, BatchingSuspendsOnlyPlanningAndRetransmissions) {
+TEST_F(OverloadPolicyTest, BatchingSlowsPlanningAndSuspendsRetransmissions) {
   run_with_lag(5s, 4ms);
+  policy.record_planning(now);
 
-  EXPECT_EQ(policy.get_state(), OverloadState::kBatching);
-  EXPECT_FALSE(policy.is_admitted(WorkClass::kPlanning));
+  EXPECT_NEAR((policy.get_start_time(WorkClass::kPlanning) - now) / 1.0ms, 1600, 25);
   EXPECT_FALSE(policy.allows_retransmission());
   EXPECT_TRUE(policy.is_admitted(WorkClass::kMove));
   EXPECT_NEAR(policy.get_batching_delay() / 1.0ms, 64, 1);
+  EXPECT_EQ(policy.get_input_delay(now), 0ms);
   EXPECT_NEAR(policy.get_timeout_grace() / 1.0ms, 2000, 10);
+}
+
+TEST_F(OverloadPolicyTest, BurstOfUnderASecondIsNotBatched) {
+  run_with_lag(900ms, 10ms);
+  EXPECT_FALSE(policy.is_batching());
+  run_with_lag(400ms, 10ms);
+  EXPECT_TRUE(policy.is_batching());
+}
+
+TEST_F(OverloadPolicyTest, RepairWindowsEndTheWaitOfInputsAndLeaveAGap) {
+  run_with_lag(5s, 100ms);
+  EXPECT_EQ(policy.get_input_delay(now), 200ms);
+  ASSERT_TRUE(policy.open_repair_window(now, 1s));
+
+  EXPECT_EQ(policy.get_input_delay(now), 0ms);
+  EXPECT_EQ(policy.get_start_time(WorkClass::kRequest), now + kRepairWindow);
+  EXPECT_LT(policy.get_start_time(WorkClass::kRestoration), now);
+  EXPECT_FALSE(policy.open_repair_window(now + kRepairWindow + 49ms, kRepairWindow));
+  EXPECT_TRUE(policy.open_repair_window(now + kRepairWindow + 50ms, kRepairWindow));
 }
 
 TEST_F(OverloadPolicyTest, SaturationSuspendsMovesAndLengthensPathTimeouts) {
   run_with_lag(5s, 100ms);
 
-  EXPECT_EQ(policy.get_state(), OverloadState::kSaturated);
   EXPECT_FALSE(policy.is_admitted(WorkClass::kMove));
   EXPECT_TRUE(policy.is_admitted(WorkClass::kRepair));
   EXPECT_EQ(policy.get_move_window(), 160);
@@ -82,20 +84,23 @@ TEST_F(OverloadPolicyTest, SaturationSuspendsMovesAndLengthensPathTimeouts) {
   EXPECT_EQ(policy.get_lease_grace().base, Timers{}.hold_time);
 }
 
-TEST_F(OverloadPolicyTest, SustainedOverloadOutlastsAGapButThenEnds) {
+TEST_F(OverloadPolicyTest, OverloadOutlastsAShortGapAndEndsAfterOneSecond) {
   run_with_lag(30s, 10ms);
-  EXPECT_EQ(policy.get_lease_grace().base, 3s);
+  record_ticks(3, 100ms);
+  run_with_lag(200ms, 10ms);
   const TimePoint gap_start = now;
 
-  run_with_lag(6s, 0ms);
-  EXPECT_EQ(policy.get_state(), OverloadState::kSustained);
-  EXPECT_FALSE(policy.is_admitted(WorkClass::kPlanning));
-  EXPECT_TRUE(policy.is_admitted(WorkClass::kMove));
+  run_with_lag(900ms, 0ms);
+  EXPECT_TRUE(policy.is_batching());
+  EXPECT_GE(policy.get_lease_grace().base, 3s);
   EXPECT_TRUE(policy.is_sustained_after(gap_start - 1s));
   EXPECT_FALSE(policy.is_sustained_after(gap_start));
 
-  run_with_lag(10s, 0ms);
-  EXPECT_EQ(policy.get_state(), OverloadState::kNormal);
+  run_with_lag(100ms, 0ms);
+  EXPECT_FALSE(policy.is_batching());
+  EXPECT_TRUE(policy.is_admitted(WorkClass::kMove));
+  EXPECT_EQ(policy.get_lease_grace().base, 0ms);
+  EXPECT_EQ(policy.get_lease_grace().max_renewal_grace, 0ms);
 }
 
 TEST_F(OverloadPolicyTest, ShedsLoadOnlyWhileConsecutiveSlicesAreVeryLate) {

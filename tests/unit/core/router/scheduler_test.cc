@@ -126,23 +126,21 @@ TEST_F(SchedulerTest, CountsChargesByClass) {
   EXPECT_EQ(context.budget.get_total_units(WorkClass::kMove), 10);
 }
 
-TEST_F(SchedulerTest, OptionalTaskWaitsForTheEndOfAnOverload) {
-  add_module('o', WorkClass::kPlanning, TaskTrigger::kDeadlineOnly, /*is_deferrable=*/true).deadline = now;
-  add_module('m', WorkClass::kMove).deadline = now;
-  const auto record_lag = [&](Duration lag, int slice_count) {
-    for (int count = 0; count < slice_count; ++count) {
-      now += 100ms;
-      context.overload.record_slice(now - lag, now);
-    }
-  };
+TEST_F(SchedulerTest, DeferrableTasksRunAtTheEndOfTheRepairWindow) {
+  FakeModule& timed =
+      add_module('t', WorkClass::kPlanning, TaskTrigger::kDeadlineOnly, /*is_deferrable=*/true);
+  add_module('p', WorkClass::kRequest, TaskTrigger::kChange, /*is_deferrable=*/true);
+  add_module('r', WorkClass::kRepair).deadline = now + 1ms;
+  run_until_quiet();
+  const TimePoint end_time = now + kRepairWindow;
+  ASSERT_TRUE(context.overload.open_repair_window(now, kRepairWindow));
+  timed.deadline = now;
 
-  record_lag(50ms, 10);
-  EXPECT_EQ(run_slice(), "m");
+  EXPECT_EQ(run_slice(), "r");
   EXPECT_EQ(run_slice(), "");
-  EXPECT_EQ(times.next_deadline, kNever);
-
-  record_lag(0ms, 100);
-  EXPECT_EQ(run_slice(), "o");
+  EXPECT_EQ(run_slice(), "");
+  EXPECT_EQ(times.next_deadline, end_time);
+  EXPECT_EQ(run_slice(end_time - now), "tp");
 }
 
 TEST_F(SchedulerTest, EachClassMeetsTheBatchingInItsOwnWay) {
