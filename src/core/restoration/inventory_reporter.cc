@@ -146,7 +146,8 @@ std::vector<const PathMessage*> InventoryReporter::list_paths(LinkId link) const
     }
   }
   context_.budget.charge(entries.size() / kHopsPerWorkUnit);
-  if (hop_count > kMaxPlanHopCount) {
+  // With as many in the other direction, the planner would decode the inventory in vain.
+  if (2 * hop_count > kMaxPlanHopCount) {
     return {};
   }
   if (entries.size() > kMaxInventoryTunnelCount) {

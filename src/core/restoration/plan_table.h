@@ -55,7 +55,6 @@ class PlanTable {
 
   // Ignores a plan that is not for an SRLG of an own link. Returns false if an earlier message is missing.
   bool update_plan(GroupId srlg, const wire::LinkPlan& plan);
-  void replace_plan(GroupId srlg, const wire::LinkPlan& plan) { update_plan(srlg, plan); }
   // Returns nullptr if there is none. The result is valid until the next update_plan.
   [[nodiscard]] const LinkPlan* find_plan(LinkId link, GroupId srlg) const;
   // Returns nullptr unless `plan` has an entry for the route of `path`, whose links are as the planner knew

@@ -55,7 +55,7 @@ class RestorationTest : public testing::Test {
     entry.set_first_router(to_integer(path.head_end));
     entry.set_merge_index(static_cast<std::uint32_t>(route.size()));
     encode_compact_route(graph, ted.resolve_route(path.head_end, route), *entry.mutable_route());
-    plans.replace_plan(make_group_id("conduit"), plan);
+    plans.update_plan(make_group_id("conduit"), plan);
   }
 
   void cut_link() {
