@@ -49,8 +49,13 @@ Json summarize_failure(OutageGroup& group) {
   std::set<std::string> head_ends;
   Mbps bandwidth_mbps = 0;
   for (const OutageView* outage : group) {
+    if (links.empty()) {
+      srlgs.insert(outage->srlgs.begin(), outage->srlgs.end());
+    } else if (!outage->links.empty()) {
+      std::erase_if(srlgs,
+                    [&](const std::string& srlg) { return std::ranges::count(outage->srlgs, srlg) == 0; });
+    }
     links.insert(outage->links.begin(), outage->links.end());
-    srlgs.insert(outage->srlgs.begin(), outage->srlgs.end());
     head_ends.insert(outage->head_end);
     bandwidth_mbps += outage->bandwidth_mbps;
   }

@@ -12,6 +12,7 @@ namespace pomona {
 // "tunnel_count", "bandwidth_mbps", "down_tunnel_count", "median_us", "p99_us", "curve"}, oldest first. The
 // end and the percentiles are null while the tunnels that they need are down. Each point of the curve is
 // {"elapsed_us", "down_tunnel_count", "down_mbps"}, after the outages that had ended by then.
+// The SRLGs are those that explain every outage.
 Json summarize_failures(std::span<const OutageView> outages);
 
 }  // namespace pomona

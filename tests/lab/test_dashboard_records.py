@@ -33,7 +33,7 @@ def test_the_timeline_draws_each_failure_and_names_a_silent_head_end(lab, page):
     page.follow_link("#overview", "Failures of the last day")
     page.wait_for_text("#details", "No outage is recorded.")
     lab.run("lab", "cut", "river")
-    page.wait_for_text("#details .failure", "2 tunnels, 1.5G · median")
+    page.wait_for_text("#details .failure", "2 tunnels, 1.5G" + "median")
     assert "river r0_r1" in page.get_text("#details .failure")
     top, curve_top = page.execute_script("""return [".curve .grid", ".curve .line"]
         .map((selector) => document.querySelector(selector).getBBox().y)""")

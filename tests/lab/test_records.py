@@ -95,11 +95,14 @@ def test_an_announced_restart_is_neither_an_outage_nor_unknown(lab):
     assert [row["unknown_us"] for row in read_availability(lab, "1h")] == [0, 0]
 
 
-def test_a_tunnel_that_is_down_has_no_end(create_lab):
+def test_a_query_makes_no_write_just_after_a_cut_and_lists_the_outage_without_an_end(create_lab):
     lab = create_lab(make_topology([make_link("a", "b")]))
     lab.add_tunnel("a", "t", "b", 1)
+    cut_time_us = read_time_us()
     lab.run("lab", "cut", "a_b")
     assert [row["end_unix_us"] for row in list_outages(lab)] == [None]
+    write_time_us = (lab.directory / lab.get_router("a")["data_dir"] / "outages.db-wal").stat().st_mtime * 1e6
+    assert write_time_us > cut_time_us + 390_000
     assert "ongoing" in lab.run("outages").stdout
 
 

@@ -57,17 +57,18 @@ void print_availability(const RecordOptions& options, const Json& document) {
       {"head_end", "name", "customer", "service_us", "outage_count", "downtime_us", "longest_outage_us",
        "unknown_us", "availability_percent", "recorded_availability_percent", "deleted"});
   if (!options.prints_csv && !document["tunnels"].empty()) {
-    print_line(fmt::format("\nIn all: {}% available, with {} outages of {}{}",
-                           format_json(total["availability_percent"]), format_json(total["outage_count"]),
+    print_line(fmt::format("\nIn all: {}% available{}. Downtime: {}. Outages: {}",
+                           format_json(total["availability_percent"]),
+                           has_unknown_time ? ", where unknown time is not up" : "",
                            format_duration(Duration(total["downtime_us"].get<std::int64_t>())),
-                           has_unknown_time ? ". Unknown time does not count as up" : ""));
+                           format_json(total["outage_count"])));
   }
   if (const Json& routers = document["incomplete_head_ends"]; !routers.empty()) {
     const auto latest = std::ranges::max_element(
         routers, {}, [](const Json& router) { return router["complete_since_unix_us"].get<std::int64_t>(); });
     print_error_line(
-        fmt::format("pomona: the records of {} routers start within this time, last those of {} at {}; a "
-                    "tunnel that was deleted before them is missing",
+        fmt::format("pomona: head-ends whose records start within this time: {}, last {} at {}. Tunnels that "
+                    "they deleted earlier are missing",
                     routers.size(), format_field("", (*latest)["head_end"]),
                     format_field("_unix_us", (*latest)["complete_since_unix_us"])));
   }

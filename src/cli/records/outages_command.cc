@@ -56,21 +56,18 @@ void print_unknown_periods(const Json& periods) {
   }
 }
 
-Json encode_outages(std::span<const OutageView> outages) {
+// A table says "ongoing" in place of a duration.
+Json encode_outages(std::span<const OutageView> outages, bool is_table) {
   Json rows = Json::array();
   for (const OutageView& outage : outages) {
+    const Json missing_duration = is_table ? Json("ongoing") : Json();
     rows.emplace_back(encode_json(outage))["duration_us"] =
-        outage.end ? Json((*outage.end - outage.start).count()) : Json();
+        outage.end ? Json((*outage.end - outage.start).count()) : missing_duration;
   }
   return rows;
 }
 
-void print_outages(const OutageOptions& options, Json rows) {
-  for (Json& row : rows) {
-    if (row["duration_us"].is_null() && !options.prints_csv) {
-      row["duration_us"] = "ongoing";
-    }
-  }
+void print_outages(const OutageOptions& options, const Json& rows) {
   print_records(options, rows,
                 {{"START", "/start_unix_us"},
                  {"DURATION", "/duration_us"},
@@ -115,7 +112,7 @@ ExitStatus list_outages(Application& application, const OutageOptions& options) 
   if (options.groups_by_failure) {
     document["failures"] = summarize_failures(outages);
   } else {
-    document["outages"] = encode_outages(outages);
+    document["outages"] = encode_outages(outages, !options.prints_csv && !application.get_options().is_json);
   }
   return print_answers(application, std::move(document), unanswered, [&](const Json& answer) {
     options.groups_by_failure ? print_failures(options, answer["failures"])

@@ -32,18 +32,24 @@ std::vector<std::string> split_names(std::string_view text) {
 
 bool matches_failure(const RecordQuery& query, const SqliteStatement& row, int links_column) {
   const auto has_name = [&](const std::string& name, int column) {
-    return name.empty() || std::ranges::count(split_names(row.get_bytes(column)), name) > 0;
+    return name.empty() || (row.get_bytes(column).find(name) != std::string_view::npos &&
+                            std::ranges::count(split_names(row.get_bytes(column)), name) > 0);
   };
   return has_name(query.link, links_column) && has_name(query.srlg, links_column + 1);
+}
+
+SqliteConnection begin_snapshot(const OutageSource& source) {
+  SqliteConnection connection(source.data_directory / kOutageFileName);
+  connection.execute_script(
+      "PRAGMA busy_timeout = 1000; PRAGMA query_only = ON; PRAGMA temp_store = MEMORY; BEGIN");
+  return connection;
 }
 
 // Reads one snapshot of the file.
 class OutageSnapshot {
  public:
   OutageSnapshot(const OutageSource& source, const RecordQuery& query)
-      : source_(source), query_(query), connection_(source.data_directory / kOutageFileName) {
-    connection_.execute_script(
-        "PRAGMA busy_timeout = 1000; PRAGMA query_only = ON; PRAGMA temp_store = MEMORY; BEGIN");
+      : source_(source), query_(query), connection_(begin_snapshot(source)) {
     complete_since_ =
         std::max(from_unix_us(std::stoll(connection_.query_value("SELECT complete_since FROM progress"))),
                  source.now - source.max_age);
@@ -81,11 +87,7 @@ class OutageSnapshot {
 
   AvailabilityReport read_report() {
     const bool selects_failures = !query_.link.empty() || !query_.srlg.empty();
-    // Without the last two columns, the index has all that it reads.
-    SqliteStatement outages = connection_.prepare_statement(
-        selects_failures
-            ? "SELECT start, end, links, srlgs FROM outages WHERE name = ? AND end > ? ORDER BY end"
-            : "SELECT start, end FROM outages WHERE name = ? AND end > ? ORDER BY end");
+    IntervalsByName selected_outages = selects_failures ? read_selected_outages() : IntervalsByName();
     std::map<std::pair<std::string, std::string>, AvailabilityView> views;
     visit_periods([&](std::string_view name, std::string_view customer, UnixInterval period) {
       const UnixInterval service = intersect_intervals(period, window_);
@@ -98,12 +100,9 @@ class OutageSnapshot {
         view.unknown_time += measure_overlap(service, unknown);
       }
       const UnixInterval recorded = intersect_intervals(service, {complete_since_, UnixTime::max()});
-      for (outages.bind_parameters({name, to_unix_us(recorded.start)}); outages.read_next_row();) {
-        const UnixInterval outage = get_row_interval(outages, 0);
-        if (outage.start >= recorded.end) {
-          break;
-        }
-        if (matches_failure(query_, outages, 2)) {
+      for (const UnixInterval outage :
+           selects_failures ? selected_outages[std::string(name)] : read_tunnel_outages(name, recorded)) {
+        if (outage.end > recorded.start && outage.start < recorded.end) {
           const Duration downtime = measure_overlap(outage, recorded);
           view.downtime += downtime;
           view.longest_outage = std::max(view.longest_outage, downtime);
@@ -130,6 +129,31 @@ class OutageSnapshot {
   }
 
  private:
+  using IntervalsByName = std::map<std::string, std::vector<UnixInterval>>;
+
+  // The index has all that this reads.
+  std::vector<UnixInterval> read_tunnel_outages(std::string_view name, UnixInterval period) {
+    std::vector<UnixInterval> outages;
+    tunnel_outages_.bind_parameters({name, to_unix_us(period.start)});
+    while (tunnel_outages_.read_next_row() && get_row_interval(tunnel_outages_, 0).start < period.end) {
+      outages.push_back(get_row_interval(tunnel_outages_, 0));
+    }
+    return outages;
+  }
+
+  // Those of the queried link and SRLG. The order of their ends is nearly that of the table's pages.
+  IntervalsByName read_selected_outages() {
+    IntervalsByName outages;
+    SqliteStatement rows =
+        connection_.prepare_statement("SELECT name, start, end, links, srlgs FROM outages WHERE end > ?");
+    for (rows.bind_parameters({to_unix_us(window_.start)}); rows.read_next_row();) {
+      if (matches_failure(query_, rows, 3)) {
+        outages[std::string(rows.get_bytes(0))].push_back(get_row_interval(rows, 1));
+      }
+    }
+    return outages;
+  }
+
   // Calls `visit(name, customer, period)` for each period of the selected tunnels.
   void visit_periods(const auto& visit) {
     SqliteStatement rows = connection_.prepare_statement(
@@ -190,6 +214,8 @@ class OutageSnapshot {
   const OutageSource& source_;
   const RecordQuery& query_;
   SqliteConnection connection_;
+  SqliteStatement tunnel_outages_ =
+      connection_.prepare_statement("SELECT start, end FROM outages WHERE name = ? AND end > ? ORDER BY end");
   UnixTime complete_since_;
   UnixInterval window_;
   std::vector<UnixInterval> unknown_periods_;  // Disjoint and in order.

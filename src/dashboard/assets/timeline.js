@@ -10,7 +10,7 @@ import { formatSelectionUrl } from "./location.js";
 export const ALL_FAILURES = "day";
 
 const MAX_ROW_COUNT = 10;
-const MAX_NAME_COUNT = 6;
+const MAX_NAME_COUNT = 3;
 const HOUR_US = 3600e6;
 const MAX_START_SHIFT_US = 2e6; // A failure's start becomes more exact as the routers learn of it.
 const PLOT = { width: 320, left: 40, right: 314, top: 8 };
@@ -88,8 +88,9 @@ function createFailureCells(failure, now) {
     createElement("p", {}, createSelectionLink("failures", start, formatTime(start / 1000)), ` ${failure.cause}`),
     createElement("p", {}, ...createNameLinks("srlg", failure.srlgs), ...createNameLinks("link", failure.links),
       ...createNameLinks("router", failure.cause === "head_end_down" ? failure.head_ends : [])),
-    createElement("p", { className: "muted" }, [describeSize(failure), ...times].join(" · "),
+    createElement("p", { className: "muted" }, describeSize(failure),
       createText("down", downCount > 0 ? ` · ${formatCount(downCount)} still down` : "")),
+    createElement("p", { className: "muted" }, times.join(" · ")),
     createCurve(failure, now))];
 }
 

@@ -32,6 +32,18 @@ TEST(Failures, GroupsOutagesByStartAndCause) {
   EXPECT_EQ(failures[2]["end_unix_us"], 21'000'000);
 }
 
+TEST(Failures, NamesOnlyTheSrlgsThatExplainEveryOutage) {
+  const Json failure =
+      summarize_failures(std::vector<OutageView>{{},
+                                                 {.links = {"ab"}, .srlgs = {"bridge", "duct"}},
+                                                 {},
+                                                 {.links = {"cd"}, .srlgs = {"duct", "river"}}})
+          .at(0);
+
+  EXPECT_EQ(failure["links"], Json::array({"ab", "cd"}));
+  EXPECT_EQ(failure["srlgs"], Json::array({"duct"}));
+}
+
 TEST(Failures, CurveOfALargeFailureIsBoundedAndComplete) {
   std::vector<OutageView> outages;
   for (int index = 1; index <= 1000; ++index) {
