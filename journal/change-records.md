@@ -21,3 +21,16 @@ A token's name follows it as `name=USER`. A bare second word was rejected: with 
 which would let a read-only user test guesses of it.
 
 A drain's reason is also in an entry of its own, because a drain can outlast its change record.
+
+## Measurements
+
+With `-O1` programs on a loaded machine, so only CPU times are given.
+
+| What | Without | With |
+| --- | --- | --- |
+| 5,000 new tunnels on `pomona-600`, all threads over 5 s, median of 8 alternating bursts | 21.9 s | 21.6 s. Single bursts range from 17 to 33 s, so a cost of under 10% would not show |
+| Of that, the threads that sync the saved requests; those that write the outage files | 2.04 s; none | 1.99 s; 0.36 s, of which 0.14 are heartbeats |
+| A start with 2,000 tunnels until it is ready, with 64 and with 20,368 changes | 48 to 56 ms | 62 to 96 ms |
+| The same on an empty disk | 54 to 79 ms | 84 to 92 ms |
+
+So a full change log costs a start about 10 ms, or 25 ms after a lost disk, and no more however many changes follow.

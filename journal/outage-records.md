@@ -50,3 +50,23 @@ A store to a mapped page needs no thread, but has the first row's flaw, and a pa
 
 A clock step is not a gap. My first design recorded the skipped time as unknown, but a clock that visits 1970 would then have made all history unknown. No real time is skipped, so lengths come from the monotonic clock, and what lasts
 moves with the step. The heartbeat has the kernel's boot ID, so this also holds while the router is dead. Expiry deletes at most a day each hour, so a clock that is briefly years ahead erases little.
+
+## Measurements
+
+All with `-O1` programs on a loaded machine.
+
+| What | Result |
+| --- | --- |
+| 200 random faults on 12 real routers with 48 tunnels, against the script's own record | 874 hits. None was missing or too short, and no other tunnel had an outage |
+| How early the start was, median and maximum in ms | Signaled cut 2; one-way cut 187 and 321; silent cut 254 and 389; killed router 325 and 500; paused one 301 and 567; killed head-end 2,012 and 4,200 |
+| The same faults in the simulator | `OutageRecords.AgreeWith200RandomFaults` |
+| The busiest conduit of `pomona-600` | 3,736 outages for its 3,736 tunnels |
+| The writers' threads of 600 idle routers with 40,000 tunnels | 0.027 cores |
+| A customer's monthly report, with a million outages in the files | 0.26 to 0.31 s over 600 head-ends; 0.36 s with all in one, whose file has 154 MB |
+| The same for an SRLG, all in one head-end | 3.7 s through the index by name, whose rows are scattered; 1.0 s with one scan by the end |
+| Listing 500,000 outages as CSV | 15 s. The command builds a JSON tree of all rows, which is the remaining headroom |
+
+An outage ends at the start of the slice that brings the tunnel up, which is its `path_changed_unix_us`. The event has the end of that slice, up to 11 ms later in the run above.
+
+The simulator's test found one defect. When keepalives became datagrams, `LinkTiming::echoed_at` came to cover only the stream, and was seconds old on an idle link. Silent cuts then started 3 s early, and a route that a tunnel had
+left in that time became a false outage. The lease now keeps the latest echo of either kind. A tunnel that moves within one keepalive interval before a silent failure of its old route still gets an outage: its path may have failed.
