@@ -47,12 +47,18 @@ Outside the repair window it would harm: [overload](overload.md) lost 1,000 adja
 | No sleep of 20 µs between slices; a time slice of 5 ms; OpenSSL keeps its buffers | 73; 1.15; over 10,300 | 371; 5.9; over 58,000 |
 | **No sleep between slices, and the yield** | 63; 0.98; over 8,900 | 310; 4.9; over 38,000 |
 
-"Over" leaves out the routers that changed no reservation, which send about 7% more.
+"Over" leaves out the routers that changed no reservation, which send about 7% more. A time slice of 6 ms with the yield gained nothing for the site (313 ms), on a slower host.
+
+On 4 cores, two pairs of simultaneous labs took 1,127 and 833 ms for the conduit with the yield, and 1,250 and 968 without it. None lost an adjacency. With the yield, 7 and 0 tunnels read `unconfirmed`
+without a cause, and without it 2 and 1; a fifth lab, with the yield, had 56. That was not traced.
 
 **A ledger sorts its shares only from its first preemption on**, and **`HopTable` indexes a link's hops by a bitmap**. The B-trees had 1.2% and 1.1% of the samples, without their allocations.
 
 **Connections borrow their buffers from a pool, and the host returns each slice's output to the router.** In the 110 ms after a cut of `pomona-60`, these had made 9,000 allocations of over 1 KB and 2,000
 smaller ones, of 99,000 in all. OpenSSL still makes six for each frame, the frame itself two, and a hop of a bypass four.
+
+With all of these, and with repair precedence, crankback, shared bypasses and datagram keepalives, two runs took 22 and 29 ms for a link, 88 and 162 for the conduit, and 180 and 260 for the site.
+The host was slower during both conduits: a `send` took 13 and 14 µs, against 8 in the table above. A repair that outlasts the repair window then also competes with the flooding.
 
 ## What failed
 
