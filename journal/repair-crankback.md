@@ -60,3 +60,5 @@ If two failures hit one LSP within a round trip, and the second has no bypass, t
 ## A victim's notice
 
 A victim that had to preempt in turn first queried the router that had just preempted it. The notice now lists that router's full links, so each step of a cascade takes one round trip instead of two: 0.9 s instead of 1.8 s on links of 150 ms.
+The first step took three: the planned route without preemption, the query, and the preemption. On a path with a round trip of 100 ms or more, the PathErr of an abandoned repair now lists full links too, and drops a planned route that takes one.
+Eight priorities then converge after 8.8 s on real processes. Shorter paths keep the query, since its reply shows what the other abandoned LSPs have released meanwhile.

@@ -224,6 +224,12 @@ EdgeIndex TeDatabase::record_path_error(EdgeList edges, const PathErrMessage& er
   if (error.reason == ReasonCode::kLinkDown) {
     record_failure(edges[error.hop_index]);
   }
+  for (const LinkSample& sample : error.full_links) {
+    if (const EdgeIndex sibling = graph_.find_edge(graph_.get_edge(edges[error.hop_index]).from, sample.link);
+        sibling != kNoEdge) {
+      ledger_queries_.record_notice(sibling, sample.free_mbps);
+    }
+  }
   return edges[error.hop_index];
 }
 

@@ -92,6 +92,16 @@ void HopLifecycle::append_sample(BandwidthSamples& samples, LinkId link) const {
   }
 }
 
+std::vector<LinkSample> HopLifecycle::list_full_links(Mbps bandwidth_mbps) const {
+  std::vector<LinkSample> samples;
+  for (const LinkLedger& link : ledger_.get_links()) {
+    if (samples.size() < kMaxNoticeSampleCount && link.get_free_mbps() < bandwidth_mbps) {
+      samples.push_back({link.get_id(), link.get_free_mbps()});
+    }
+  }
+  return samples;
+}
+
 void HopLifecycle::bind_downstream(Hop& hop, downstream::Bound state) {
   const LinkLedger& link = ledger_.get_link(state.link);
   POMONA_CHECK(link.has_reservation(hop.path.lsp), "link {} has not admitted LSP {} of {}/{}",

@@ -61,6 +61,8 @@ class HopLifecycle {
   // Returns the links that have refused a reservation since the last call.
   [[nodiscard]] std::vector<LinkId> take_refusing_links() { return std::exchange(refusing_links_, {}); }
   void append_sample(BandwidthSamples& samples, LinkId link) const;
+  // Own links without room for `bandwidth_mbps`. A head-end need not ask for them before it preempts.
+  [[nodiscard]] std::vector<LinkSample> list_full_links(Mbps bandwidth_mbps) const;
 
   // Aborts unless the ledger of state.link has a reservation for the LSP of `hop`.
   void bind_downstream(Hop& hop, downstream::Bound state);

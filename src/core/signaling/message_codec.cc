@@ -88,8 +88,31 @@ bool is_valid_victim_list(const wire::VictimList& list) {
   return std::ranges::all_of(list.victims(), is_valid_tunnel_name);
 }
 
+template <typename Encoded>
+bool has_valid_full_links(const Encoded& encoded) {
+  return encoded.full_links_size() == encoded.full_link_free_mbps_size() &&
+         std::cmp_less_equal(encoded.full_links_size(), kMaxNoticeSampleCount);
+}
+
+template <typename Encoded>
+void encode_full_links(std::span<const LinkSample> samples, Encoded& encoded) {
+  for (const LinkSample& sample : samples) {
+    encoded.add_full_links(to_integer(sample.link));
+    encoded.add_full_link_free_mbps(static_cast<std::uint32_t>(sample.free_mbps));
+  }
+}
+
+template <typename Encoded>
+std::vector<LinkSample> decode_full_links(const Encoded& encoded) {
+  std::vector<LinkSample> samples(encoded.full_links().size());
+  for (int index = 0; index < encoded.full_links_size(); ++index) {
+    samples[index] = {LinkId{encoded.full_links(index)}, encoded.full_link_free_mbps(index)};
+  }
+  return samples;
+}
+
 bool is_valid_path_error(const wire::PathErr& error) {
-  return has_valid_feedback(error);
+  return has_valid_feedback(error) && has_valid_full_links(error);
 }
 
 template <typename Repair>
@@ -117,8 +140,7 @@ bool is_valid_route_update(const wire::RouteUpdate& update, LinkId link) {
 
 bool is_valid_notice(const wire::Notice& notice) {
   return (!notice.has_preemptor() || is_valid_tunnel_name(notice.preemptor())) &&
-         notice.full_links_size() == notice.free_mbps_size() &&
-         std::cmp_less_equal(notice.full_links_size(), kMaxNoticeSampleCount);
+         has_valid_full_links(notice);
 }
 
 bool is_valid_probe(const wire::Probe& probe) {
@@ -278,6 +300,7 @@ void encode_message(const PathErrMessage& message, wire::PathErr& encoded) {
   encoded.mutable_free_mbps()->Add(message.samples.begin(), message.samples.end());
   encode_ids(message.recorded_route, *encoded.mutable_recorded_route());
   encode_planned_route(message.planned_route, encoded);
+  encode_full_links(message.full_links, encoded);
 }
 
 PathErrMessage decode_message(const wire::PathErr& encoded) {
@@ -286,7 +309,8 @@ PathErrMessage decode_message(const wire::PathErr& encoded) {
           .hop_index = encoded.hop_index(),
           .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
           .recorded_route = decode_ids<Route>(encoded.recorded_route()),
-          .planned_route = decode_planned_route(encoded)};
+          .planned_route = decode_planned_route(encoded),
+          .full_links = decode_full_links(encoded)};
 }
 
 void encode_message(const SpliceMessage& message, wire::Splice& encoded) {
@@ -357,21 +381,15 @@ void encode_message(const NoticeMessage& message, wire::Notice& encoded) {
   if (!message.preemptor.name.empty()) {
     encode_name(message.preemptor, *encoded.mutable_preemptor());
   }
-  for (const LinkSample& sample : message.full_links) {
-    encoded.add_full_links(to_integer(sample.link));
-    encoded.add_free_mbps(static_cast<std::uint32_t>(sample.free_mbps));
-  }
+  encode_full_links(message.full_links, encoded);
 }
 
 NoticeMessage decode_message(const wire::Notice& encoded) {
-  NoticeMessage message{.lsp = decode_lsp(encoded),
-                        .kind = static_cast<NoticeKind>(encoded.kind()),
-                        .link = LinkId{encoded.link()},
-                        .preemptor = {encoded.preemptor().head_end(), encoded.preemptor().name()}};
-  for (int index = 0; index < encoded.full_links_size(); ++index) {
-    message.full_links.push_back({LinkId{encoded.full_links(index)}, encoded.free_mbps(index)});
-  }
-  return message;
+  return {.lsp = decode_lsp(encoded),
+          .kind = static_cast<NoticeKind>(encoded.kind()),
+          .link = LinkId{encoded.link()},
+          .preemptor = {encoded.preemptor().head_end(), encoded.preemptor().name()},
+          .full_links = decode_full_links(encoded)};
 }
 
 void encode_message(const ProbeMessage& message, wire::Probe& encoded) {

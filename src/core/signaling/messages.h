@@ -24,6 +24,13 @@ using PlannedRoute = std::optional<Route>;
 // The free bandwidth of consecutive links of a route, in upstream order.
 using BandwidthSamples = absl::InlinedVector<std::uint32_t, 16>;
 
+struct LinkSample {
+  LinkId link{};
+  Mbps free_mbps = 0;
+};
+
+inline constexpr std::size_t kMaxNoticeSampleCount = 16;
+
 struct PathMessage {
   LspId lsp;
   TunnelName name;
@@ -78,6 +85,7 @@ struct PathErrMessage {
   BandwidthSamples samples;
   Route recorded_route;
   PlannedRoute planned_route;
+  std::vector<LinkSample> full_links;  // Links of the failed link's owner that have no room for the tunnel.
   // For the own head-end only: when every link of the path last worked. The minimum unless it was
   // established.
   TimePoint evidence_time = TimePoint::min();
@@ -137,13 +145,6 @@ enum class NoticeKind : std::uint8_t {
 // The notice that asks for a move, by MoveCause.
 inline constexpr std::array kMoveNoticeKinds{NoticeKind::kLoadNoiseMove, NoticeKind::kCongestionMove,
                                              NoticeKind::kCapacityChangeMove};
-
-struct LinkSample {
-  LinkId link{};
-  Mbps free_mbps = 0;
-};
-
-inline constexpr std::size_t kMaxNoticeSampleCount = 16;
 
 struct NoticeMessage {
   LspId lsp;

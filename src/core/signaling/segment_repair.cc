@@ -12,6 +12,9 @@ using TimerInterval = std::chrono::duration<Duration::rep, std::centi>;
 // The router before a failure does not know the bypass. Its timeout covers a traversal of twice as many links
 // as the old route has, plus twice this number.
 constexpr std::size_t kBypassHopAllowance = 4;
+// On a shorter path, a head-end's query costs little, and its reply shows what other abandoned LSPs have
+// released.
+constexpr Duration kLongRoundTrip = std::chrono::milliseconds(100);
 constexpr WorkUnits kHopStepUnits = 1;
 // A tunnel reads up until its PathErr has arrived, so the timers may spend the budget of this many slices.
 constexpr WorkUnits kTimerBudgetMultiple = 8;
@@ -104,15 +107,25 @@ bool SegmentRepair::handle_abandoned_lsp(LspId lsp, std::span<const LinkId> lost
     return false;
   }
   const std::optional<std::uint32_t> lost_index = find_lost_index(*hop, lost_links);
-  if (lost_index && hop->is_established()) {
-    record_progress(*hop);
-    lifecycle_.send_downstream(*hop, PathTearMessage{lsp});
-    lifecycle_.forward_error(
-        *hop, {.lsp = lsp,
-               .hop_index = hop->has_state<downstream::Broken>() ? hop->path.hop_index : *lost_index,
-               .recorded_route = hop->path.explicit_route,
-               .planned_route = std::move(planned_route)});
+  if (!lost_index || !hop->is_established()) {
+    return true;
   }
+  const bool is_broken = hop->has_state<downstream::Broken>();
+  PathErrMessage error{.lsp = lsp,
+                       .hop_index = is_broken ? hop->path.hop_index : *lost_index,
+                       .recorded_route = hop->path.explicit_route,
+                       .planned_route = std::move(planned_route)};
+  if (is_broken && hop->path.round_trip >= kLongRoundTrip) {
+    error.full_links = lifecycle_.list_full_links(hop->path.bandwidth_mbps);
+    // The head-end would first try the planned route without preemption.
+    if (error.planned_route && std::ranges::find_first_of(*error.planned_route, error.full_links, {}, {},
+                                                          &LinkSample::link) != error.planned_route->end()) {
+      error.planned_route.reset();
+    }
+  }
+  record_progress(*hop);
+  lifecycle_.send_downstream(*hop, PathTearMessage{lsp});
+  lifecycle_.forward_error(*hop, std::move(error));
   return true;
 }
 

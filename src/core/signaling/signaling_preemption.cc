@@ -31,17 +31,6 @@ void append_resv_victims(std::span<const TunnelName> names, std::vector<TunnelNa
   }
 }
 
-// The head-end of a victim need not ask for these before it preempts in turn, which saves a round trip.
-std::vector<LinkSample> list_full_links(const Ledger& ledger, Mbps bandwidth_mbps) {
-  std::vector<LinkSample> samples;
-  for (const LinkLedger& link : ledger.get_links()) {
-    if (samples.size() < kMaxNoticeSampleCount && link.get_free_mbps() < bandwidth_mbps) {
-      samples.push_back({link.get_id(), link.get_free_mbps()});
-    }
-  }
-  return samples;
-}
-
 }  // namespace
 
 // Adds the own victims to those that `path` carries downstream.
@@ -117,7 +106,7 @@ void Signaling::notify_victims(Hop& hop, std::size_t first_index) {
     for (const LspId lsp : victim.lsps) {
       Hop& victim_hop = *hops_.find(lsp);
       send_notice(victim_hop, {lsp, NoticeKind::kPreempted, hop.get_out_link(), hop.path.name,
-                               list_full_links(ledger_, victim_hop.path.bandwidth_mbps)});
+                               lifecycle_.list_full_links(victim_hop.path.bandwidth_mbps)});
     }
     if (!claim.downstream_victims.contains(victim.lsps.front().tunnel)) {
       if (measure_name_bytes(names) >= kMaxVictimBytes) {

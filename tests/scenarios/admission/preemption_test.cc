@@ -20,7 +20,7 @@ TEST_F(Preemption, IsNotUsedWhileALongerPathHasRoom) {
 }
 
 // The tunnel of priority N fills link N, and may otherwise use only link N + 1. A round trip takes 900 ms.
-TEST_F(Preemption, CascadeThroughSixPrioritiesConvergesInTime) {
+TEST_F(Preemption, CascadeThroughAllPrioritiesConvergesInTime) {
   std::vector<ScenarioLink> links{{.name = "ac", .capacity_mbps = 9000, .delay = 150ms},
                                   {.name = "bc", .capacity_mbps = 9000, .delay = 150ms},
                                   {.name = "cd", .capacity_mbps = 9000, .delay = 150ms},
@@ -40,7 +40,7 @@ TEST_F(Preemption, CascadeThroughSixPrioritiesConvergesInTime) {
   }
   wait_for_convergence();
 
-  cut_link("ef2", CutMode::kSilent);
+  cut_link("ef0", CutMode::kSilent);
   wait_for_convergence();
 
   EXPECT_THAT(get_path("b/t7"), ElementsAre("bc", "cd", "de", "ef8"));
