@@ -180,7 +180,8 @@ std::vector<const Hop*> HopTable::list_incoming_hops(LinkId link) const {
 std::vector<Label> HopTable::list_labels(LinkId link) {
   std::vector<Label> labels;
   const LinkHops& hops = links_[link];
-  std::ranges::set_union(hops.incoming_labels.list_labels(), hops.outgoing_labels.list_labels(), std::back_inserter(labels));
+  std::ranges::set_union(hops.incoming_labels.list_labels(), hops.outgoing_labels.list_labels(),
+                         std::back_inserter(labels));
   return labels;
 }
 
