@@ -36,19 +36,21 @@ already keeps for a slow link. The whole mechanism in the neighbor is a send bud
 ## Evidence
 
 On a long path the head-end's evidence may be 1.7 s old, which leaves 200 ms. No new message refreshes it: the router sends the LimitUpdate of a repair with a limit of 500 ms, and the routers downstream
-then send early keepalives. That leaves about 1.3 s. The import restores the limits.
+then send early keepalives. That leaves about 1.3 s. Without it, a scenario on a line of 20 routers takes its tunnel down. The import restores the limits.
 
 A head-end replaces an unconfirmed tunnel at an age of 2.7 s, which is 2.1 s into the restart. The timeout of 2 s makes the restart a failure before that, so no message has to suspend the replacement. Only on links
 with a round trip above 25 ms can the replacement come first, and it is make-before-break.
 
 ## Measured
 
-`benchmarks/restart.py`, built with `-O1`, on a machine that was compiling meanwhile. One run each, under 20 writes a second.
+`benchmarks/restart.py`, built with `-O1`, on a machine that was compiling meanwhile. One run each, under 20 writes a second unless a row says otherwise.
 
 | Network | Cores | `--all` | Median and slowest router | Harm | Writes |
 | --- | --- | --- | --- | --- | --- |
 | `pomona-60` | 2 | 9.4 s | 246 and 446 ms | None | 174, no 503 |
 | `pomona-600` | 16 | 46 s | 370 and 615 ms | None | 926, and four 503s |
+| `pomona-600`, to a build that adds fields to the topology record and the request log | 16 | 60 s | 475 and 828 ms | None | 1,167, and four 503s |
+| `pomona-600-tight`, with 100 writes a second | 16 | 76 s | 531 and 923 ms | None | 5,899, and ten 503s |
 
 The roofline of one restart is four round trips (the marker, TCP, TLS and the hello) plus the start of the program. Conflicts leave about five routers side by side on `pomona-600`.
 
@@ -65,4 +67,6 @@ With Open vSwitch on `pomona-60`, a restart of every router lost none of 43,935 
 | `lab run --attach` reported the new boot as a crash | Reading the driver | The counter `handovers_imported` |
 
 The handover grows with the state. At `-O1` on 2 cores, a head-end with 30,000 tunnels and a transit router with 40,000 restarted without harm. With 40,000 and 100,000 they took too long, and tunnels read
-`unconfirmed`. The default `max_tunnels` is 20,000. The time is spread over the export, the destructors, the verification of the store, and the import.
+`unconfirmed`. The default `max_tunnels` is 20,000. The time is spread over the export, the destructors, the verification of the store, and the import. Untried: a timeout that grows with the state, and skipping the destructors (7% of a head-end's restart).
+
+A link that fails while one of its ends restarts is repaired only after the timeout of 2 s. Untried: the restarted end could give up after one hold time, at the risk of false failures on a busy host.
