@@ -53,6 +53,10 @@ The rule bounds the *weighted* loss: the added cost times the bandwidth is at mo
 
 The rows for 0.2 and 2 also shared anything that added at most 8% and 20% of the tunnel's own metric. On a ring every bypass exceeds the limit, so nothing is shared.
 
+**A regression on long paths.** The first form took the cheapest shared bypass, and so lost the preference for a merge point near the failure. `pomona-600` did not show it, because all its repairs take under 12 ms of delay.
+On Cogentco, the busiest conduit's p50 and p99 in the simulator went from 21 and 94 ms to 50 and 169. Shared bypasses now pass through the same choice as searched ones, and a late repair of over 12.5 ms searches:
+20 and 92 ms, with 35,000 searches for all plans where no sharing takes 119,000. Searching for *every* late repair would cost `pomona-600` 39% more searches, for no gain.
+
 | Not adopted | From nothing, s | After the burst, s | Why not |
 | --- | --- | --- | --- |
 | The adopted form | 5.0 | 2.2 | |

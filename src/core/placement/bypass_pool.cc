@@ -25,7 +25,7 @@ void BypassPool::add_bypass(std::span<const EdgeIndex> edges) {
 }
 
 std::optional<Bypass> BypassPool::find_bypass(std::span<const EdgeIndex> path, LostRange lost,
-                                              std::int64_t max_added_cost,
+                                              BypassWindow window, std::int64_t max_added_cost,
                                               absl::FunctionRef<bool(EdgeIndex)> has_room) {
   absl::InlinedVector<NodeIndex, 24> nodes{graph_.get_edge(path.front()).from};
   absl::InlinedVector<std::int64_t, 24> costs{0};  // From the head-end to each of `nodes`.
@@ -34,7 +34,9 @@ std::optional<Bypass> BypassPool::find_bypass(std::span<const EdgeIndex> path, L
     costs.push_back(costs.back() + graph_.get_edge(edge).metric + hop_cost_);
   }
   std::optional<Bypass> best;
-  for (std::uint32_t branch_index = lost.begin + 1; branch_index-- > 0;) {
+  const std::uint32_t first_index = lost.begin - std::min(lost.begin, window.upstream_edge_count);
+  const std::size_t last_index = std::min<std::size_t>(lost.end + window.downstream_edge_count, path.size());
+  for (std::uint32_t branch_index = lost.begin + 1; branch_index-- > first_index;) {
     const auto entry = offsets_.find(nodes[branch_index]);
     if (entry == offsets_.end()) {
       continue;
@@ -48,7 +50,7 @@ std::optional<Bypass> BypassPool::find_bypass(std::span<const EdgeIndex> path, L
         if (index == nodes.size() && cost - costs.back() < max_added_cost) {
           continue;
         }
-        if (index >= lost.end && index < nodes.size() && cost - costs[index] <= max_added_cost) {
+        if (index >= lost.end && index <= last_index && cost - costs[index] <= max_added_cost) {
           max_added_cost = cost - costs[index] - 1;
           best = {branch_index, index, EdgeList(&std::as_const(edges_)[offset], edge + 1)};
         }

@@ -15,10 +15,10 @@ class BypassPool {
   BypassPool(const Graph& graph, std::uint32_t hop_cost) : graph_(graph), hop_cost_(hop_cost) {}
 
   void add_bypass(std::span<const EdgeIndex> edges);
-  // Returns the part of a stored bypass that gives `path` the least cost, if that adds at most
-  // `max_added_cost`.
+  // Returns the part of a stored bypass within `window` that gives `path` the least cost, if that adds at
+  // most `max_added_cost`.
   [[nodiscard]] std::optional<Bypass> find_bypass(std::span<const EdgeIndex> path, LostRange lost,
-                                                  std::int64_t max_added_cost,
+                                                  BypassWindow window, std::int64_t max_added_cost,
                                                   absl::FunctionRef<bool(EdgeIndex)> has_room);
 
  private:

@@ -27,6 +27,9 @@ constexpr std::array kNarrowWindows{BypassWindow{3, 3}, BypassWindow{kMaxHopCoun
 // A tunnel shares a bypass if that costs little: the added cost is at most its own metric and, weighted by
 // its bandwidth, at most this share of the mean weighted metric of all paths. So the largest tunnels search.
 constexpr double kMaxSharedStretch = 0.5;
+// A late repair that also takes this long searches for a faster bypass. It is a quarter of the 50 ms that
+// carriers ask for.
+constexpr Duration kMaxSharedRepairTime = std::chrono::microseconds(12'500);
 // A smaller plan costs little, and so has the best bypasses.
 constexpr std::size_t kMinSharingTunnelCount = 32;
 // The mean metrics, the target time and the pool's first bypasses come from about this many tunnels.
@@ -53,6 +56,11 @@ Duration predict_repair_time(const Graph& graph, std::span<const EdgeIndex> path
   return Duration(sum_edges(graph, path.subspan(lost.end, bypass.merge_index - lost.end), &Edge::delay_us) +
                   sum_edges(graph, bypass.edges, &Edge::delay_us) +
                   sum_edges(graph, path.first(bypass.branch_index), &Edge::delay_us));
+}
+
+bool is_within(const Bypass& bypass, LostRange lost, BypassWindow window) {
+  return bypass.branch_index + window.upstream_edge_count >= lost.begin &&
+         bypass.merge_index <= lost.end + window.downstream_edge_count;
 }
 
 void set_choice(PlannedTunnel& tunnel, PlanChoice choice) {
@@ -397,22 +405,30 @@ std::optional<Placement::SearchedBypass> Placement::share_bypass(const PlannedTu
   const auto metric = static_cast<double>(sum_edges(graph_, path, &Edge::metric));
   const double max_added_cost =
       std::min(metric, kMaxSharedStretch * mean_weighted_metric_ / weigh_metric(tunnel, 1));
-  std::optional<Bypass> bypass =
-      pool_->find_bypass(path, lost, static_cast<std::int64_t>(max_added_cost),
-                         [&](EdgeIndex edge) { return has_preferred_room(tunnel, edge); });
-  const EdgeList edges = bypass ? bypass->apply(path) : EdgeList();
-  if (!bypass || !meets_constraints(initial_bandwidth_, tunnel.constraints.get(), edges)) {
+  std::optional<SearchedBypass> found = choose_bypass(tunnel, lost, [&](BypassWindow window) {
+    return pool_->find_bypass(path, lost, window, static_cast<std::int64_t>(max_added_cost),
+                              [&](EdgeIndex edge) { return has_preferred_room(tunnel, edge); });
+  });
+  if (!found ||
+      predict_repair_time(graph_, path, lost, found->bypass) > std::max(target_time_, kMaxSharedRepairTime) ||
+      !meets_constraints(initial_bandwidth_, tunnel.constraints.get(), found->bypass.apply(path))) {
     return std::nullopt;
   }
-  return SearchedBypass{std::move(*bypass), sum_edges(graph_, edges, &Edge::metric)};
+  return found;
 }
 
 std::optional<Placement::SearchedBypass> Placement::search_bypass(const PlannedTunnel& tunnel) {
   const PathQuery query = make_query(tunnel);
+  const LostRange lost = find_lost_range(initial_bandwidth_, {}, tunnel.current_edges);
+  return choose_bypass(tunnel, lost, [&](BypassWindow window) {
+    return find_bypass(finder_, initial_bandwidth_, query, tunnel.current_edges, lost, window);
+  });
+}
+
+std::optional<Placement::SearchedBypass> Placement::choose_bypass(const PlannedTunnel& tunnel, LostRange lost,
+                                                                  BypassFinder find_in_window) const {
   const std::span<const EdgeIndex> path = tunnel.current_edges;
-  const LostRange lost = find_lost_range(initial_bandwidth_, {}, path);
-  std::optional<Bypass> chosen =
-      lost.end > 0 ? find_bypass(finder_, initial_bandwidth_, query, path, lost, {}) : std::nullopt;
+  std::optional<Bypass> chosen = lost.end > 0 ? find_in_window({}) : std::nullopt;
   if (!chosen) {
     return std::nullopt;
   }
@@ -424,12 +440,10 @@ std::optional<Placement::SearchedBypass> Placement::search_bypass(const PlannedT
   for (const BypassWindow window : kNarrowWindows) {
     const Duration time = predict_repair_time(graph_, path, lost, *chosen);
     const bool is_late = time > target_time_;
-    const bool is_within = chosen->branch_index + window.upstream_edge_count >= lost.begin &&
-                           chosen->merge_index <= lost.end + window.downstream_edge_count;
-    if (is_within || (!is_late && window.upstream_edge_count == kMaxHopCount)) {
+    if (is_within(*chosen, lost, window) || (!is_late && window.upstream_edge_count == kMaxHopCount)) {
       continue;
     }
-    std::optional<Bypass> narrow = find_bypass(finder_, initial_bandwidth_, query, path, lost, window);
+    std::optional<Bypass> narrow = find_in_window(window);
     const double added_metric = narrow ? weigh_metric(tunnel, measure_metric(*narrow)) - best_metric : 0;
     if (narrow && added_metric_sum_ + added_metric <= kStretchBudget * (best_metric_sum_ + best_metric) &&
         (is_late ? predict_repair_time(graph_, path, lost, *narrow) < time

@@ -100,6 +100,8 @@ class Placement {
     std::uint64_t best_metric = 0;  // See PlannedTunnel.
   };
 
+  using BypassFinder = absl::FunctionRef<std::optional<Bypass>(BypassWindow)>;
+
   void restart_smallest_first();
   // Returns false if the plan is complete.
   bool start_next_pass();
@@ -118,6 +120,9 @@ class Placement {
   void place_new_path(PlannedTunnel& tunnel);
   [[nodiscard]] std::optional<SearchedBypass> share_bypass(const PlannedTunnel& tunnel);
   [[nodiscard]] std::optional<SearchedBypass> search_bypass(const PlannedTunnel& tunnel);
+  // Takes the best bypass of the whole path, or a nearer one if that is worth its length.
+  [[nodiscard]] std::optional<SearchedBypass> choose_bypass(const PlannedTunnel& tunnel, LostRange lost,
+                                                            BypassFinder find_in_window) const;
   void set_placed(PlannedTunnel& tunnel, bool is_placed);
 
   const Graph& graph_;

@@ -156,6 +156,45 @@ TEST_F(PlacementTest, SmallTunnelsShareBypassesUntilThoseAreFull) {
   EXPECT_EQ(finder.get_search_count(), 2);
 }
 
+TEST(BypassPoolTest, ReturnsTheCheapestPartOfABypassWithinTheWindow) {
+  // The path is a-b-c-d, and loses "ab". Router x reaches b and d.
+  const std::map<std::string, std::uint32_t> metrics{{"ab", 10}, {"bc", 10}, {"cd", 10}, {"wa", 10},
+                                                     {"ax", 10}, {"xb", 10}, {"xd", 10}};
+  std::map<std::string, std::vector<AdvertisedLink>> links_by_router;
+  for (const auto& [name, metric] : metrics) {
+    for (const std::size_t end : {0, 1}) {
+      links_by_router[name.substr(end, 1)].push_back(
+          {{name, name.substr(1 - end, 1), 1000, 1000, metric}, 1});
+    }
+  }
+  Graph graph;
+  for (const auto& [router, links] : links_by_router) {
+    graph.set_router(router, links);
+  }
+  const auto find_edges = [&](const std::vector<std::string>& names) {
+    EdgeList edges;
+    for (const std::string& name : names) {
+      edges.push_back(
+          graph.find_edge(graph.find_node(make_router_id(name.substr(0, 1))), make_link_id(name)));
+    }
+    return edges;
+  };
+  BypassPool pool(graph, 0);
+  pool.add_bypass(find_edges({"wa", "ax", "xd"}));
+  pool.add_bypass(find_edges({"ax", "xb"}));
+  const auto find_bypass_edges = [&](BypassWindow window, std::int64_t max_added_cost) {
+    return pool
+        .find_bypass(find_edges({"ab", "bc", "cd"}), {0, 1}, window, max_added_cost,
+                     [](EdgeIndex) { return true; })
+        .value_or(Bypass{})
+        .edges;
+  };
+
+  EXPECT_EQ(find_bypass_edges({}, 10), find_edges({"ax", "xd"}));
+  EXPECT_EQ(find_bypass_edges({.downstream_edge_count = 1}, 10), find_edges({"ax", "xb"}));
+  EXPECT_EQ(find_bypass_edges({.downstream_edge_count = 1}, 9), EdgeList());
+}
+
 TEST_F(PlacementTest, TunnelWithOneEnclosedEndIsOnlyReleased) {
   failure.enclosed_nodes = {graph.find_node(make_router_id("c"))};
 
