@@ -36,6 +36,10 @@ A conduit's cut 20 ms into a burst of 1,250, with a capacity of 0.88:
 | And requests yield for 120 ms | 353 | 537 | 97.3% | 290 | 1.041; 1.013 |
 
 With 0.75, the last refusal went from 2,020 to 868 ms, and the restored bandwidth from 88.8 to 93.3%. No run had a needless refusal.
+Without a cut and without plans, that burst took 279 ms before, and 58 ms with all later changes, among them the repair window and the shorter waits at full links.
+
+One case still exceeds 1 s. A request whose LSP is lost for good between its Resv and its commit is saved and down, and gets 503 after about 750 ms. The driver repeats it 1 s later.
+Withdrawing the entry would allow a 409, but the list of changes would then show a tunnel that never existed.
 
 ## Real processes
 
@@ -62,4 +66,13 @@ Testing only the returned link would be wrong, because the moves free bandwidth 
 
 - A group commit that waits only as long as the request's own setup, and one round trip. [replication](replication.md#group-commit-at-the-head-end) had already measured that
   a wait of 50 ms doubles the commits.
+- Two ways to spare a setup the serial discovery of full links. One network has a fifth of its tunnels in diverse pairs, which only their head-ends restore. The other has the burst with a cut. Both ran without plans:
+
+  | | Diverse pairs: p99; weighted p99; slowest, ms | Burst: bandwidth restored; p99 of requests, ms |
+  | --- | --- | --- |
+  | Unchanged | 51; 55; 94 | 96.4%; 299 |
+  | Detours for diverse tunnels, which the head-end checks, and for each retry of a request | 51; 69; 90 | 95.8%; 517 |
+  | A retry prefers links with a margin, derived from the error of the refusing link's record | 51; 55; 85 | 95.4%; 1,628 |
+
+  The slowest diverse tunnels make three attempts either way, since they arrive after the repairs have filled the nearest links. A planned route for them would be the next thing to try.
 - Ledger queries for every blocked restoration. They would find freed bandwidth 200 ms sooner, but cost about 40 datagrams of 6 hops, each way, for each head-end. Not built.
