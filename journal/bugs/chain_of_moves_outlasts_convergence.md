@@ -5,4 +5,5 @@ Status: open; nothing tried
 - **Cause, from the trace:** tunnels return after a start at 24 to 25 s. Drain moves at 28.7 and 30.2 s congest `r3_r4_3`, and congestion relief moves two tunnels off it at 33.06 s.
   The audit then reads the databases before that change has been flooded. The last round is probably the one that follows 2 s after a reservation ([congestion](../congestion.md)).
 - **Why it is hard:** each optional move has its own delay, and can cause the next one. Nothing bounds their sum by P4's 10 s.
+- **Since then:** the seed passes, because other timings have changed. Nothing bounds the chain yet, and the [cleanup](../head-end-waits.md#cleanup) after a restoration is one more optional move.
 - **Test:** `tests/known_issues/scripts/chain_of_moves_outlasts_convergence.py`.
