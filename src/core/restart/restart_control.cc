@@ -45,8 +45,9 @@ Reply RestartControl::begin_restart() {
 }
 
 std::optional<CommandError> RestartControl::find_command_error(const Command& command) const {
-  if (phase_ == Phase::kIdle || !(std::holds_alternative<Reconfigure>(command) ||
-                                  (phase_ != Phase::kRefreshing && is_write(command)))) {
+  const bool is_refused =
+      std::holds_alternative<Reconfigure>(command) || (phase_ != Phase::kRefreshing && is_write(command));
+  if (phase_ == Phase::kIdle || !is_refused) {
     return std::nullopt;
   }
   return CommandError{.code = ErrorCode::kNotReady,
