@@ -79,5 +79,23 @@ A planner that restarts or is replaced changes the stream's identity. Acknowledg
 
 On 600 real processes and 16 busy cores, a run with the initial load, one cut and one burst spent **23 s in planning, from 78** (`perf`, one run each). The older code was suspended by lag for much of that run, so the gain on a machine with spare cores is larger.
 
+## How stale a plan may be
+
+With crankback, in the simulator with 32 cores (`a63bf574`, one run each). A local patch stopped all planning before a burst, and the busiest conduit was cut afterwards.
+
+| Plan | p99, ms | Searched; rerouted repairs | Metric ratio |
+| --- | --- | --- | --- |
+| Current, after a burst of 5,000 | 23.0 | 18; 32 | 1.05 |
+| From before a burst of 1,000 | 22.3 | 110; 148 | 1.05 |
+| From before a burst of 5,000 | 24.8 | 346; 1,883 | 1.08 |
+| None, after a burst of 5,000 | 31.6 | 4,037; 6,047 | **1.25** |
+| The busiest site, with its plan | 37.0 | 5; 6 | 1.06 |
+| The busiest site, without | 45.3 | 5,449; 10,138 | **1.21** |
+| `-tight`, none | 355 | 4,893; 13,180 | **1.32** |
+
+So a plan may miss an eighth of the tunnels at a cost of 2 ms, and no heuristic needs to keep it current. But plans must exist, for sites too: without them the paths break the guard of 1.15.
+The thresholds of 1% could rise on `pomona-600`. They stay, because staleness was not measured on `-tight`.
+Plans for single routers were not built: a router's loss took about as long as a site's planned one in the simulator with 4,000 tunnels (15 and 18 ms).
+
 **What remains.** Searches are half of it. A burst on `-tight` makes a shortage in 200 plans, whose priorities are then placed again smallest first.
 Every entry that was chosen while any link was down is searched again when one returns.

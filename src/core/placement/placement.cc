@@ -356,7 +356,11 @@ void Placement::place_bypass(PlannedTunnel& tunnel) {
   };
   RoutePenalties penalties;
   std::optional<SearchedBypass> found = share_bypass(tunnel);
-  if (!found && (found = search_bypass(tunnel))) {
+  const bool is_shared = found.has_value();
+  if (!is_shared) {
+    found = search_bypass(tunnel);
+  }
+  if (found && !is_shared) {
     // A bypass without a drain may fit into the margins.
     if (has_margins_ && assess(*found).is_drained) {
       set_margins(false);

@@ -195,12 +195,12 @@ bool PlanComputation::validate_tunnel(InventoryTunnel& tunnel) const {
            ted_.resolve_route(graph.get_node(graph.get_edge(first_edge).from).id, route) ==
                tunnel.current_edges;
   }
-  if (is_structure_changed && !graph.is_unchanged_since(tunnel.choice.route.edges, plan_.structure_version)) {
+  if ((is_structure_changed &&
+       !graph.is_unchanged_since(tunnel.choice.route.edges, plan_.structure_version)) ||
+      (!is_restricted(tunnel.choice) && tunnel.usable_edge_count < usable_edge_count_)) {
     tunnel.choice = {};
   } else if (is_restricted(tunnel.choice)) {
     tunnel.is_choice_new |= is_structure_changed || plan_.link_gain_time != ted_.get_last_link_gain_time();
-  } else if (tunnel.usable_edge_count < usable_edge_count_) {
-    tunnel.choice = {};
   }
   return true;
 }
