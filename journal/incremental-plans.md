@@ -77,7 +77,8 @@ A planner that restarts or is replaced changes the stream's identity. Acknowledg
 - An entry without capacity ends when a link returns. Any freed bandwidth retries it, at a rate that falls with the plan's cost. Before, only bandwidth on links that the plan itself had filled counted, so such an entry could last forever.
   That replaced the thresholds for relief, the postponement counts and the budget of each plan.
 
-On 600 real processes and 16 busy cores, a run with the initial load, one cut and one burst spent **23 s in planning, from 78** (`perf`, one run each). The older code was suspended by lag for much of that run, so the gain on a machine with spare cores is larger.
+On 600 real processes and 16 busy cores, a run with the initial load, one cut and one burst spent **23 s in planning, from 78** (`perf`, one run each). The older code was suspended by lag for much of that run, so the gain on a machine with spare cores is probably larger.
+At `a63bf574`, planning took about 3.6 s after the burst, and scarcity reports 11% of the CPU time of a cut in a burst on `-tight`.
 
 ## How stale a plan may be
 
@@ -91,6 +92,7 @@ With crankback, in the simulator with 32 cores (`a63bf574`, one run each). A loc
 | None, after a burst of 5,000 | 31.6 | 4,037; 6,047 | **1.25** |
 | The busiest site, with its plan | 37.0 | 5; 6 | 1.06 |
 | The busiest site, without | 45.3 | 5,449; 10,138 | **1.21** |
+| `-tight`, current | 46.0 | 4; 198 | 1.11 |
 | `-tight`, none | 355 | 4,893; 13,180 | **1.32** |
 
 So a plan may miss an eighth of the tunnels at a cost of 2 ms, and no heuristic needs to keep it current. But plans must exist, for sites too: without them the paths break the guard of 1.15.
