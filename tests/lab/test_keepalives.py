@@ -12,7 +12,7 @@ def test_long_link_keeps_its_adjacency_under_packet_loss(create_lab):
     time.sleep(2)
     for router in "ab":
         path = lab.get_config_path(router)
-        path.write_text(path.read_text().replace("emulated_delay_us", "emulated_loss_percent = 3\nemulated_delay_us"))
+        path.write_text(path.read_text().replace("[[links]]", "[[links]]\nemulated_loss_percent = 3"))
         lab.call_api(router, "POST", "/v1/reload")
     before = lab.fetch("a", "status")["counters"]
     time.sleep(10)
@@ -37,7 +37,7 @@ def test_timers_of_a_link_reach_its_routers_and_the_export(create_lab, tmp_path)
 
 def test_router_names_a_udp_port_that_is_in_use(create_lab):
     lab = create_lab(make_topology([make_link("a", "b")]))
-    port = int(re.search(r'^listen = "127.0.0.1:(\d+)"', lab.get_config_path("a").read_text(), re.MULTILINE)[1])
+    port = int(re.search(r'listen = "127.0.0.1:(\d+)"', lab.get_config_path("a").read_text())[1])
     lab.run("lab", "kill", "a")
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as other:
         other.bind(("127.0.0.1", port))
