@@ -161,7 +161,6 @@ void AdjacencyTable::measure_lag() {
   lag_.record_wakeup(due_time, context_.now.monotonic);
   for (Adjacency& adjacency : adjacencies_) {
     adjacency.record_lag(due_time, lag_.get_grace());
-    earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
   }
 }
 

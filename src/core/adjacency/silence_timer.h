@@ -6,7 +6,6 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
 
 #include "core/model/units.h"
 
@@ -18,15 +17,19 @@ class SilenceTimer {
   void record_arrival(TimePoint arrival_time, Duration hold_time) {
     arrival_time_ = arrival_time;
     hold_time_ = hold_time;
+    grace_ = next_grace_;
   }
 
   // This router was to wake up at `due_time`, and its lag now asks for `grace`. The peer may share its
   // machine. But a lag that starts after the peer has missed a keepalive is no cause of that silence, and
   // may be the restoration after the same failure.
-  // Returns whether the expiry may have changed.
+  // The expiry never moves earlier, since the frames that would renew it may be unread. Returns whether it
+  // has moved.
   bool record_lag(TimePoint due_time, Duration grace, Duration keepalive_interval) {
-    return due_time <= arrival_time_ + 2 * keepalive_interval + grace_ &&
-           std::exchange(grace_, grace) != grace;
+    next_grace_ = grace;
+    const bool extends = grace > grace_ && due_time <= arrival_time_ + 2 * keepalive_interval + grace_;
+    grace_ = extends ? grace : grace_;
+    return extends;
   }
 
   [[nodiscard]] TimePoint get_expiry() const {
@@ -37,6 +40,7 @@ class SilenceTimer {
   TimePoint arrival_time_;
   Duration hold_time_{};
   Duration grace_{};
+  Duration next_grace_{};  // It applies from the next arrival.
 };
 
 // How late a router's keepalives have left recently.
