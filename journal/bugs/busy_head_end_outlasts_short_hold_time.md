@@ -20,6 +20,7 @@ Status: open for links whose delay takes most of a lease's slack; the regression
   | And shorter batches on it (adopted) | 0 of 6 | 1 of 8 |
 
 - **Cost:** With these timers, 3,000 repairs over links of 8 ms take 0.18 s instead of 0.13 s, and 19,000 take 1.0 s instead of 0.6 s.
-- **What remains:** On a link of 8 ms the slack is 24 ms, which one slice and one wait for a core can exceed.
+- **Later:** [A separate timer for silence](../link-timers.md) replaced the limit on signaling and its cost. It counts from a frame's arrival, and grows with the payload in flight and with either end's lag. The script then passed 8 of 8 runs on two cores.
+- **What remains:** The slack is 40 ms, which the first long slice or wait for a core can exceed before its router has announced anything.
 - **Also tried:** [Not batching after a read that fills the buffer](../../experiments/read-backlog.patch) did not end the losses during the batch, and [600 overloaded routers](overload_collapses_network.md#under-steal-time-and-on-3-cores) did worse with it.
-- **Test:** `FramePacerTest.ShortHoldTimeLimitsOnlyTheSignalingInFlight` and `LagEstimator.*` in tests/unit/core. `tests/known_issues/scripts/busy_head_end_outlasts_short_hold_time.py` has the links of 8 ms, and failed in 3 of 8 runs.
+- **Test:** `Keepalives.LateRouterAnnouncesLongerTimersUntilItIsOnTimeAgain`. `tests/known_issues/scripts/busy_head_end_outlasts_short_hold_time.py` has the links of 8 ms, and failed in 3 of 8 runs before that timer.

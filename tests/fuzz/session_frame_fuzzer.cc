@@ -53,7 +53,7 @@ void run_script(FuzzNetwork& network) {
   network.run_for(400ms);
   restart_router(network, "a", DiskChoice::kKept);
   network.submit_command("a", PatchTunnel{"small", {.bandwidth_mbps = 200}});
-  network.run_for(5100ms);  // Idle sessions send probes.
+  network.run_for(20100ms);  // Idle sessions send probes.
 
   restart_without_origins(network);
 

@@ -165,6 +165,11 @@ class Adjacency {
   [[nodiscard]] tl::expected<void, std::string> check_hello(const wire::Hello& hello) const;
   void apply_peer_timers(const wire::Lease& message);
   [[nodiscard]] bool is_backlogged() const;
+  // Keepalives are then a large part of what the link may send.
+  [[nodiscard]] bool has_small_window() const {
+    constexpr std::ptrdiff_t kSmallWindowBytes = 4096;
+    return connection_->pacer.get_window().get_size_bytes() < kSmallWindowBytes;
+  }
   [[nodiscard]] bool may_send_payload() const { return is_up() && connection_->is_writable; }
   [[nodiscard]] bool may_probe_delay() const { return is_up() && !is_backlogged(); }
   // When a frame is due, or kNever. Requires a connection.

@@ -68,12 +68,13 @@ bool Adjacency::send_as_datagrams(wire::Frame& frame, TimePoint now, std::vector
   return true;
 }
 
-// An overloaded router has long leases, which outlast a retransmission.
+// An overloaded router has long leases, which outlast a retransmission. On a link with a small window, whose
+// bottleneck many others may share, a second keepalive would only lengthen the queue.
 void Adjacency::add_due_datagram(TimePoint now, std::vector<LinkFrame>& datagrams) {
   Connection& connection = *connection_;
   const DatagramNeed need = std::exchange(connection.datagram_need, DatagramNeed::kNone);
   if (need == DatagramNeed::kNone || !is_up() || !connection.datagrams.is_worth_sending(now) ||
-      (need == DatagramNeed::kKeepalive && is_overloaded_ && connection.datagrams.is_confirmed())) {
+      (connection.datagrams.is_confirmed() && (is_overloaded_ || has_small_window()))) {
     return;
   }
   wire::Frame frame;
@@ -93,6 +94,11 @@ void Adjacency::add_datagram(wire::Frame& frame, TimePoint now, std::vector<Link
   connection.pacer.get_window().record_datagram(std::ssize(datagrams.back().bytes), measure_age_bytes(frame),
                                                 now, message.datagram_number());
   connection.datagram_need = DatagramNeed::kNone;
+  // Lost ages can expire on a long path before the next ones arrive.
+  if (!frame.lsp_ages().empty() && connection.datagrams.has_recent_loss(now) &&
+      connection.pacer.get_window().is_fast()) {
+    datagrams.push_back(datagrams.back());
+  }
 }
 
 }  // namespace pomona

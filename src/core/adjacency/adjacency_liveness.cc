@@ -128,7 +128,11 @@ void Adjacency::update_expiry() {
   const Timers timers = get_negotiated_timers();
   connection.expiry =
       connection.lease.get_expiry() + (connection.is_outbound_broken ? Duration{} : grace + round_trip);
-  connection.poll_time = connection.expiry - compute_poll_lead(get_lease_timers(timers), round_trip);
+  // Behind a small window, a late renewal is more likely queued than lost, and an early poll would join that
+  // queue.
+  connection.poll_time =
+      connection.expiry - (!has_small_window() ? compute_poll_lead(get_lease_timers(timers), round_trip)
+                                               : round_trip + Timers{}.keepalive_interval / 2);
   if (connection.is_up && connection.silence.get_expiry() != kNever) {
     // The peer handles the payload in flight before its next keepalive.
     const TimePoint expiry =

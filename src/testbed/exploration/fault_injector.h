@@ -30,7 +30,7 @@ class FaultInjector {
   void cascade_silent_failures();
   void queue_along_path();
   void slow_link();
-  // No checker excuses anything for this fault.
+  // This fault excuses no lost adjacency.
   void disturb_datagrams();
   void set_load();
   void kill_router();

@@ -75,11 +75,22 @@ void Channel::send_datagram(const SimulatedHost& host, const std::string& bytes)
         time + (max_jitter > Duration{} ? random.draw_duration({}, max_jitter) : Duration{});
     direction.last_datagram_arrival = std::max(direction.last_datagram_arrival, arrival);
     environment_.scheduler.schedule_at(arrival, [this, connection, end_index, shared_bytes] {
-      if (!(*connection)[end_index].line.has_dropped() &&
-          ends_[1 - end_index].emulation_state != EmulationState::kSignal) {
-        post_datagram(connection, 1 - end_index, shared_bytes);
-      }
+      (*connection)[end_index].due_datagrams.push_back(shared_bytes);
+      deliver_datagrams(connection, end_index);
     });
+  }
+}
+
+// Like frames, they wait in the delay line of a paused sender.
+void Channel::deliver_datagrams(const Connection& connection, std::size_t sender_index) {
+  if (ends_[sender_index].host->get_state() == ProcessState::kPaused) {
+    return;
+  }
+  Direction& direction = (*connection)[sender_index];
+  for (const auto& bytes : std::exchange(direction.due_datagrams, {})) {
+    if (!direction.line.has_dropped() && ends_[1 - sender_index].emulation_state != EmulationState::kSignal) {
+      post_datagram(connection, 1 - sender_index, bytes);
+    }
   }
 }
 
@@ -147,8 +158,10 @@ void Channel::handle_host_killed(const SimulatedHost& host, bool is_power_loss) 
 
 void Channel::resume_traffic() {
   for (const Connection& connection : list_connections()) {
-    deliver_segments(connection, kInitiator);
-    deliver_segments(connection, kAcceptor);
+    for (const std::size_t end_index : {kInitiator, kAcceptor}) {
+      deliver_segments(connection, end_index);
+      deliver_datagrams(connection, end_index);
+    }
   }
   schedule_handshake(Duration::zero());
 }

@@ -73,6 +73,7 @@ class Channel {
     TimePoint serialized_until;  // When its last segment has been transmitted at the link's rate,
     TimePoint queued_until;      // and when it has left the queue.
     TimePoint last_datagram_arrival;
+    std::vector<std::shared_ptr<const std::string>> due_datagrams;
     bool is_writable = true;
     bool is_closed = false;
   };
@@ -104,6 +105,7 @@ class Channel {
   // Without `bytes`, the segment is the close.
   void send_segment(const Connection& connection, std::size_t sender_index, TimePoint time,
                     std::optional<std::string> bytes);
+  void deliver_datagrams(const Connection& connection, std::size_t sender_index);
   void deliver_segments(const Connection& connection, std::size_t sender_index);
   [[nodiscard]] std::vector<Connection> list_connections();
 

@@ -159,6 +159,19 @@ TEST_F(AdjacencyTest, AgesOfADatagramWaitForTheSignalingThatWasSentBeforeIt) {
   EXPECT_THAT(near_end.take_early_ages().at(0).ages, testing::ElementsAre(7));
 }
 
+TEST(SilenceTimerTest, LowerGraceAppliesOnlyFromTheNextArrival) {
+  const TimePoint start{1h};
+  SilenceTimer timer;
+  timer.record_arrival(start, 240ms);
+  timer.record_lag(start + 100ms, 500ms, 100ms);
+  timer.record_lag(start + 300ms, 0ms, 100ms);
+  EXPECT_EQ(timer.get_expiry(), start + 740ms);
+
+  timer.record_arrival(start + 300ms, 240ms);
+  timer.record_lag(start + 520ms, 500ms, 100ms);  // This lag began after the silence.
+  EXPECT_EQ(timer.get_expiry(), start + 540ms);
+}
+
 TEST_F(AdjacencyTest, AcceptsOverlappingVersionRange) {
   EXPECT_EQ(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_max_version(kLaterVersion); }), "");
   EXPECT_EQ(near_end.get_protocol_version(), kMaxProtocolVersion);
