@@ -18,11 +18,10 @@ constexpr std::size_t kMaxTimelineFailureCount = 1000;
 
 struct FailureTimeline::Round {
   explicit Round(std::shared_ptr<State> shared_state) : state(std::move(shared_state)) {}
-  Round(const Round&) = delete;
-  Round& operator=(const Round&) = delete;
 
-  ~Round() {
+  void publish_document() {
     Json::array_t failures = summarize_failures(outages);
+    outages = std::vector<OutageView>();  // The client may keep a handler, and so this round, after its call.
     const std::size_t omitted_count = failures.size() - std::min(failures.size(), kMaxTimelineFailureCount);
     failures.erase(failures.begin(), failures.begin() + static_cast<std::ptrdiff_t>(omitted_count));
     state->document = format_json({{"from_unix_us", (time - kTimelineLength).time_since_epoch().count()},
@@ -43,6 +42,7 @@ struct FailureTimeline::Round {
   std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
   UnixTime time = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   std::size_t next_router_index = 0;
+  std::size_t active_chain_count = kTimelineFanOut;  // Each chain of calls asks one router after another.
   std::vector<OutageView> outages;
   std::set<std::string> unanswered;
   std::set<std::string> truncated;
@@ -67,29 +67,28 @@ void FailureTimeline::request_document(ApiClient& client, DocumentHandler handle
 void FailureTimeline::ask_next_router(ApiClient& client, const std::shared_ptr<Round>& round) {
   const std::vector<std::string>& routers = client.get_router_names();
   if (round->next_router_index == routers.size()) {
+    if (--round->active_chain_count == 0) {
+      round->publish_document();
+    }
     return;
   }
   const std::string& router = routers[round->next_router_index++];
   const RecordQuery query{
       .from = round->time - kTimelineLength,
       .limit = std::clamp<std::size_t>(kMaxTimelineOutageCount / routers.size(), 1, kMaxOutagesPerPage)};
-  // The client may keep the handler after its call, so the handler releases the round.
-  client.send_call(router, make_outages_call(query),
-                   [&client, &router,
-                    pending = std::make_shared<std::shared_ptr<Round>>(round)](ApiResult<OutagePage> page) {
-                     const std::shared_ptr<Round> current = std::move(*pending);
-                     if (page) {
-                       current->unanswered.erase(router);
-                       std::ranges::move(page->outages, std::back_inserter(current->outages));
-                       if (!page->next_cursor.empty()) {
-                         current->truncated.insert(router);
-                       }
-                       if (!page->unknown_periods.empty()) {
-                         current->unrecorded.insert(router);
-                       }
-                     }
-                     ask_next_router(client, current);
-                   });
+  client.send_call(router, make_outages_call(query), [&client, &router, round](ApiResult<OutagePage> page) {
+    if (page) {
+      round->unanswered.erase(router);
+      std::ranges::move(page->outages, std::back_inserter(round->outages));
+      if (!page->next_cursor.empty()) {
+        round->truncated.insert(router);
+      }
+      if (!page->unknown_periods.empty()) {
+        round->unrecorded.insert(router);
+      }
+    }
+    ask_next_router(client, round);
+  });
 }
 
 }  // namespace pomona

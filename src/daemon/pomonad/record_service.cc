@@ -62,6 +62,7 @@ RecordService::RecordService(boost::asio::io_context& io, RouterHost& host, cons
       store_(config.data_directory, identify_monotonic_clock()),
       reader_(io) {}
 
+// NOLINTNEXTLINE(bugprone-exception-escape): Asio throws only for a service of another execution context.
 RecordService::~RecordService() {
   waiting_queries_.clear();
   pass_queries_.clear();

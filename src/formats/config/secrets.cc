@@ -133,7 +133,7 @@ tl::expected<void, std::string> copy_token_hashes(const std::filesystem::path& s
     for (std::string& line : lines) {
       const std::string suffix =
           names.contains(line) ? fmt::format(" {}{}", kSecretNamePrefix, names.at(line)) : "";
-      line = (is_token_hash(line) ? line : hash_token(line)) + suffix;
+      line = fmt::format("{}{}", is_token_hash(line) ? line : hash_token(line), suffix);
     }
     return write_secret_file(lines, target);
   });

@@ -27,7 +27,8 @@ std::optional<std::int64_t> parse_calendar_time(std::string text) {
 // Each unit covers the years from 1973 to 5138, so the size of the number tells which is meant.
 std::optional<std::int64_t> parse_unix_time(const std::string& text) {
   double number = 0;
-  if (!absl::SimpleAtod(text, &number) || !(number == 0 || (number >= 1e8 && number < 1e17))) {
+  const bool is_valid = absl::SimpleAtod(text, &number) && (number == 0 || (number >= 1e8 && number < 1e17));
+  if (!is_valid) {
     return std::nullopt;
   }
   return static_cast<std::int64_t>(number * (number < 1e11 ? 1e6 : number < 1e14 ? 1e3 : 1));

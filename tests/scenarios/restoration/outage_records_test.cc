@@ -156,6 +156,18 @@ TEST_F(OutageRecords, MoveBeforeTheNoticeOfASilentCutHidesNoOutage) {
   EXPECT_EQ(outage.end, get_tunnel("a/t").path_changed);
 }
 
+UnixTime find_next_up_time(const std::vector<HistoryEntry>& history, UnixTime start) {
+  const auto entry = std::ranges::find_if(
+      history, [&](const HistoryEntry& candidate) { return candidate.is_up && candidate.time > start; });
+  return entry == history.end() ? UnixTime::max() : entry->time;
+}
+
+// `element` is the name of a link, which has two letters, or of a router, which has one.
+bool contains_element(const LinkNames& path, const std::string& element) {
+  return std::ranges::any_of(
+      path, [&](const std::string& link) { return link.find(element) != std::string::npos; });
+}
+
 TEST_F(OutageRecords, AgreeWith200RandomFaults) {
   // Only the routers a to d are head-ends and tail-ends, and only the others die or pause.
   std::vector<ScenarioLink> links;
@@ -178,9 +190,7 @@ TEST_F(OutageRecords, AgreeWith200RandomFaults) {
     run_for(Duration(random() % 1'000'000));
     std::set<std::string> hit_tunnels;
     for (const std::string& tunnel : tunnels) {
-      if (std::ranges::any_of(get_path(tunnel), [&](const std::string& name) {
-            return kind < 3 ? name == link : name.find(router) != std::string::npos;
-          })) {
+      if (contains_element(get_path(tunnel), kind < 3 ? link : router)) {
         hit_tunnels.insert(tunnel);
       }
     }
@@ -198,13 +208,7 @@ TEST_F(OutageRecords, AgreeWith200RandomFaults) {
         EXPECT_TRUE(recorded_tunnels.insert(tunnel).second) << tunnel;
         EXPECT_LE(outage.start, fault_time) << tunnel;
         EXPECT_GE(outage.start, fault_time - (kind == 0 ? 2ms : 450ms)) << tunnel;
-        const std::vector<HistoryEntry> history = get_tunnel(tunnel).history;
-        EXPECT_EQ(outage.end, std::ranges::find_if(history,
-                                                   [&](const HistoryEntry& entry) {
-                                                     return entry.is_up && entry.time > fault_time;
-                                                   })
-                                  ->time)
-            << tunnel;
+        EXPECT_EQ(outage.end, find_next_up_time(get_tunnel(tunnel).history, fault_time)) << tunnel;
       }
     }
     ASSERT_EQ(recorded_tunnels, hit_tunnels);
