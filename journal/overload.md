@@ -274,8 +274,9 @@ No run lost an adjacency after its cold start. Nearly all violations are working
 | ... and, instead, unchanged age limits and no suspension of moves | 1,630 | Over 2,000 | 347 |
 
 - **Inputs must wait** on a saturated machine. I had expected batches at the sender to suffice, but each neighbor's batch is a wake-up of its own. The price is that a repair may meet a sleeping router until the notice has passed.
-- **Planning must nearly stop.** One slice of 250 µs in each batch looked harmless, and was the worst variant. It now gets one in 25.
+- **Planning must nearly stop.** One slice of 250 µs in each batch looked harmless, and was the worst variant.
 - **One threshold does not fit both.** So the batching needs 12 ms in the first second, and 2 ms afterwards.
 - The cancellation of moves in a sustained overload showed no gain here. It stays, because this short workload has one repair, and the [earlier runs](bugs/overload_collapses_network.md) needed it after several.
+- With one slice of planning in 25 batches and both thresholds, two runs on 4 cores had 315 and 669 violations, and their cuts took 379 and 663 ms. One run on 8 cores had none, and its cut took 207 ms. The goal of no violation on 4 cores is not met.
 - Not removed: the longer leases and timeouts.
 - Not built: slower admission at the API. A burst enters within 20 ms, before any router has measured a lag.

@@ -24,6 +24,7 @@ The order of the work inside one router cannot help, since the kernel shares the
 | --- | --- | --- |
 | None | 173; 230 | Over 2,000, twice |
 | The window, its notice, the withdrawal at 80 ms, and batching at the sender | 63 | 235 |
+| Also crankback, the yield, datagram keepalives, and no batching in a burst's first second | 54 | 76 |
 
 ## The notice in a quiet network
 
@@ -34,3 +35,5 @@ So only a router that has worked on a request, a move or a plan in the last 100 
 
 - The API's handlers run in the window, and took about a tenth of it in a burst. Stopping them would also delay the delivery of events.
 - If the repairs outlast 80 ms, as a site's do on 16 cores, the withdrawal's flood takes a fifth of the CPU time from them. A later withdrawal would miss the 200 ms for routes: in a burst on 16 cores they took 165 and 186 ms.
+- A site's loss in the burst, on 16 cores, took 1,065 ms in one run, in which 10 working tunnels read `unconfirmed`. Its repairs outlast the window. Probably they then meet the resumed burst and routers whose inputs wait; that was not traced.
+- In the conduit's run the slowest request took 749 ms longer than without a failure, against a limit of 150. The window explains 110 ms of that.
