@@ -188,13 +188,13 @@ TEST_F(OutageRecords, AgreeWith200RandomFaults) {
     const std::size_t kind = random() % 5;
     SCOPED_TRACE(fmt::format("fault {} of kind {} on {} or {}", fault, kind, link, router));
     run_for(Duration(random() % 1'000'000));
+    const std::string& element = kind < 3 ? link : router;
     std::set<std::string> hit_tunnels;
-    for (const std::string& tunnel : tunnels) {
-      if (contains_element(get_path(tunnel), kind < 3 ? link : router)) {
-        hit_tunnels.insert(tunnel);
-      }
-    }
+    std::ranges::copy_if(
+        tunnels, std::inserter(hit_tunnels, hit_tunnels.end()),
+        [&](const std::string& tunnel) { return contains_element(get_path(tunnel), element); });
     const UnixTime fault_time = get_time();
+    const UnixTime earliest_start = fault_time - (kind == 0 ? 2ms : 450ms);
     kind < 3 ? cut_link(link, static_cast<CutMode>(kind))
              : apply_action(kind == 3 ? WorkloadAction(KillRouterAction{router}) : PauseRouterAction{router});
     run_for(5s);
@@ -207,7 +207,7 @@ TEST_F(OutageRecords, AgreeWith200RandomFaults) {
         const std::string tunnel = fmt::format("{}/{}", head_end, outage.name);
         EXPECT_TRUE(recorded_tunnels.insert(tunnel).second) << tunnel;
         EXPECT_LE(outage.start, fault_time) << tunnel;
-        EXPECT_GE(outage.start, fault_time - (kind == 0 ? 2ms : 450ms)) << tunnel;
+        EXPECT_GE(outage.start, earliest_start) << tunnel;
         EXPECT_EQ(outage.end, find_next_up_time(get_tunnel(tunnel).history, fault_time)) << tunnel;
       }
     }
