@@ -46,6 +46,13 @@ A second conduit 5 ms after the first went from 415 ms with 329 tunnels down to 
 Without the full links, a quiet router's loss on `-tight` took 200 ms instead of 67 (2x), and 115 tunnels instead of 3 needed their head-end.
 A link's 1,432 repairs need 6 trees with 2,000 expansions in all, and a router's 2,562 need 61.
 
+## Real processes
+
+On 32 quiet cores, with all changes up to crankback but before displacement and shortcuts, the median p99 of a link, a router and a site fell from 61, 144 and 992 ms to 23, 39 and 67. At 20 ms into a burst, it fell from 412, 1,027 and 1,342 ms to 28, 44 and 75.
+
+On 16 cores of a saturated host, one run each: a second conduit after 50 ms took 267 ms, with a metric ratio of 1.30. A cut in the burst on `-tight` restored 98.8% and 94.8% of the planner's bandwidth in two runs, in which 13 and 5 tunnels read `unconfirmed`.
+At twice and four times its costs, the simulator shows such tunnels too. Those of a sample that had already been repaired had paths of 28 to 32 links, and their repair had taken over 600 ms. The cause is not traced; their evidence probably cannot cross that many batching routers in time.
+
 ## What failed
 
 - **Sending each unplanned repair three mean metrics downstream before the search** lowered a link's metric ratio from 1.12 to 1.04, but raised its p99 from 24 to 32 ms and its messages by 29%. Shortcuts and a lower hop cost give 1.07 for 4% more messages.
@@ -56,6 +63,9 @@ A link's 1,432 repairs need 6 trees with 2,000 expansions in all, and a router's
 ## What remains
 
 If two failures hit one LSP within a round trip, and the second has no bypass, the Splice of the first can cross the PathErr of the second. The router before the first failure then waits for its timeout of 200 ms.
+
+A second failure causes two or three reroutes for each LSP, and its paths exceed the metric ratio of 1.15: a blocked router keeps the bypass behind it, however far that has strayed.
+A RepairResv on a bypass carries the whole route at 8 bytes a link, so thousands of them wait for the send window of a long link. A table of links for each batch would cut that to about one byte.
 
 ## A victim's notice
 
