@@ -216,8 +216,9 @@ TEST_F(TimeoutOfARefusal, DoesNotFollowFromFailuresInTheSrlgOfTheOnlyPathToTheOw
   start_network(links, {.timers = {.request_timeout = 3s}});
   add_tunnel("b/full", {.tail_end = "z", .bandwidth_mbps = 1000});
   wait_for_convergence();
-  const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  const PendingReply reply = submit_put("a/t", make_spec_that_waits_for_records());
   run_for(1700ms);
+  ASSERT_FALSE(reply->has_value());
 
   for (const char router : routers) {
     cut_link({'a', router});

@@ -288,9 +288,13 @@ TEST_F(Repair, HeadEndNamesTheFailedLinkIfThePathErrIsLost) {
 TEST_F(Repair, DeliversAPreemptionNoticeThatTheFailureHasLost) {
   for (const Duration gap : {0ms, 1ms, 2ms, 3ms, 4ms}) {
     start_line();
-    const PendingReply reply =
-        submit_put("e/preemptor", {.tail_end = "f", .bandwidth_mbps = 600, .priority = 0});
-    run_for(Timers{}.bandwidth_pacing_interval * 3 / 2 + gap);  // Only then does a request preempt.
+    const PendingReply reply = submit_put(
+        "e/preemptor",
+        {.tail_end = "f", .bandwidth_mbps = 600, .priority = 0, .constraints = {.explicit_hops = {{"f"}}}});
+    // Only then does a request with explicit hops preempt.
+    run_for(Timers{}.bandwidth_pacing_interval * 3 / 2 - 1ms);
+    ASSERT_TRUE(get_tunnel("a/t").is_up && !reply->has_value());
+    run_for(1ms + gap);
     cut_link("cd");
     run_for(50ms);
     EXPECT_FALSE(get_tunnel("a/t").is_up) << gap.count();
