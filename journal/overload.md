@@ -280,3 +280,10 @@ No run lost an adjacency after its cold start. Nearly all violations are working
 - With one slice of planning in 25 batches and both thresholds, two runs on 4 cores had 315 and 669 violations, and their cuts took 379 and 663 ms. One run on 8 cores had none, and its cut took 207 ms. The goal of no violation on 4 cores is not met.
 - Not removed: the longer leases and timeouts.
 - Not built: slower admission at the API. A burst enters within 20 ms, before any router has measured a lag.
+
+Planning now pauses from a lag of 2 ms, for up to 6 s after each slice, and a lag above 12 ms ends the first second's allowance. The runs on 4 cores, against 315 and 669 violations before:
+
+| Change | Violations | The cut's p99, ms |
+| --- | --- | --- |
+| The pause alone | 61; at least 37, without a report | 644 |
+| **Both** | 0; 58 | 729; 696 |

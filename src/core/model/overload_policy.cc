@@ -17,8 +17,8 @@ constexpr Duration kMinRepairWindowGap = milliseconds(50);
 
 constexpr Duration kToleratedLag = milliseconds(2);
 constexpr Duration kSaturationLag = milliseconds(6);
-// A burst is over soon, and a wait at each hop would only lengthen it. So for this long, the batching needs a
-// far higher lag.
+// A burst is over soon, and a wait at each hop would only lengthen it. So nothing is batched for
+// this long, unless the lag exceeds kToleratedBurstLag.
 constexpr Duration kMaxBurstTime = seconds(1);
 constexpr Duration kToleratedBurstLag = milliseconds(12);
 constexpr Duration kSustainedOverloadTime = seconds(10);
@@ -38,7 +38,7 @@ constexpr int kBatchingDelayPerLag = 32;
 constexpr Duration kMaxBatchingDelay = milliseconds(200);
 
 // With one slice of planning in each batch, 600 routers on 4 cores let evidence expire.
-constexpr int kPlanningPausePerBatch = 25;
+constexpr int kPlanningPausePerTimeoutGrace = 2;
 
 constexpr int kTimeoutGracePerLag = 1000;
 constexpr Duration kMaxTimeoutGrace = seconds(3);
@@ -83,6 +83,9 @@ void OverloadPolicy::record_slice(TimePoint due_time, TimePoint now) {
     overload_time_ = peak_tick_lag_ = lost_tick_time_ = {};
     planning_time_ = TimePoint::min();
   }
+  if (average_lag_ > kToleratedBurstLag) {
+    overload_time_ = std::max(overload_time_, kMaxBurstTime);
+  }
   const Duration batching_lag = overload_time_ < kMaxBurstTime ? kToleratedBurstLag : kToleratedLag;
   batching_delay_ =
       std::clamp(kBatchingDelayPerLag * (average_lag_ - batching_lag), Duration{}, kMaxBatchingDelay);
@@ -91,7 +94,7 @@ void OverloadPolicy::record_slice(TimePoint due_time, TimePoint now) {
 }
 
 void OverloadPolicy::record_planning(TimePoint now) {
-  planning_time_ = now + kPlanningPausePerBatch * batching_delay_;
+  planning_time_ = now + kPlanningPausePerTimeoutGrace * timeout_grace_;
 }
 
 void OverloadPolicy::record_tick(TimePoint due_time, TimePoint now) {

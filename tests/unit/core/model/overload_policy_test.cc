@@ -47,7 +47,7 @@ TEST_F(OverloadPolicyTest, BatchingSlowsPlanningAndSuspendsRetransmissions) {
   run_with_lag(5s, 4ms);
   policy.record_planning(now);
 
-  EXPECT_NEAR((policy.get_start_time(WorkClass::kPlanning) - now) / 1.0ms, 1600, 25);
+  EXPECT_NEAR((policy.get_start_time(WorkClass::kPlanning) - now) / 1.0ms, 4000, 25);
   EXPECT_FALSE(policy.allows_retransmission());
   EXPECT_TRUE(policy.is_admitted(WorkClass::kMove));
   EXPECT_NEAR(policy.get_batching_delay() / 1.0ms, 64, 1);
@@ -60,6 +60,14 @@ TEST_F(OverloadPolicyTest, BurstOfUnderASecondIsNotBatched) {
   EXPECT_FALSE(policy.is_batching());
   run_with_lag(400ms, 10ms);
   EXPECT_TRUE(policy.is_batching());
+}
+
+TEST_F(OverloadPolicyTest, BurstPausesPlanningAndIsBatchedInFullAboveItsLimit) {
+  run_with_lag(400ms, 10ms);
+  policy.record_planning(now);
+  EXPECT_GT(policy.get_start_time(WorkClass::kPlanning), now + 1s);
+  run_with_lag(400ms, 20ms);
+  EXPECT_EQ(policy.get_batching_delay(), 200ms);
 }
 
 TEST_F(OverloadPolicyTest, RepairWindowsEndTheWaitOfInputsAndLeaveAGap) {
