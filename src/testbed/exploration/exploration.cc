@@ -26,11 +26,15 @@ class Exploration {
         faults_(network, loss_budget_, random),
         reconfigurer_(network, loss_budget_, random) {}
 
-  void run_rounds(bool has_restarts) {
+  void run_rounds(std::uint64_t seed) {
     select_disturbances();
-    if (has_restarts) {
-      disturbances_.insert(disturbances_.end(), 1 + disturbances_.size() / 5,
-                           [this] { faults_.restart_router(); });
+    // A further candidate in select_disturbances would change the faults of every seed that a test pins.
+    const std::uint64_t seed_class = seed % 8;
+    if (seed_class == 4 || seed_class == 5) {
+      add_frequent_disturbance([this] { faults_.restart_router(); });
+    }
+    if (seed_class == 2 || seed_class == 4) {
+      add_frequent_disturbance([this] { faults_.disturb_datagrams(); });
     }
     // Some seeds begin while the routers are still starting.
     if (random_.draw_chance(0.8)) {
@@ -66,6 +70,10 @@ class Exploration {
   }
 
  private:
+  void add_frequent_disturbance(const std::function<void()>& disturbance) {
+    disturbances_.insert(disturbances_.end(), 1 + disturbances_.size() / 5, disturbance);
+  }
+
   // Each seed uses a random subset of the disturbances. Two kinds then meet far more often than in a mix of
   // all kinds, and no kind masks the effects of another in every seed.
   void select_disturbances() {
@@ -79,7 +87,6 @@ class Exploration {
         [this] { faults_.cascade_silent_failures(); },
         [this] { faults_.queue_along_path(); },
         [this] { faults_.slow_link(); },
-        [this] { faults_.disturb_datagrams(); },
         [this] { faults_.set_load(); },
         [this] { faults_.kill_router(); },
         [this] { faults_.kill_many_routers(); },
@@ -158,7 +165,7 @@ std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trac
     std::ranges::generate(delays, [&] { return delay_random.draw_log_duration(100us, max_delay); });
     network.attach_forwarders(delays);
   }
-  Exploration(network, random, large_dimension).run_rounds(/*has_restarts=*/seed / 2 % 4 == 2);
+  Exploration(network, random, large_dimension).run_rounds(seed);
   return network.get_violations().empty() && has_blocked_repairs(seed)
              ? explore_blocked_repairs(seed, trace).violations
              : network.get_violations();
