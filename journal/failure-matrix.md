@@ -40,6 +40,8 @@ Each row has three runs of `benchmarks/failure_matrix.py --runs 1` with the row'
 for a run of 90 to 250 s. The first run of the quiet `-tight` rows had 256 s, which may explain its 381 ms. No run broke a promise, had a needless refusal or an unarmed failure.
 All 40,000 initial tunnels were admitted, except for 39,994 in one run of `-tight`'s router.
 
+![The p99 restoration time of each failure](failure-matrix-baseline.png)
+
 Times are in ms. The p99 columns list each run, the bandwidth is the worst run's, the guards are those that any run missed ([letters](../docs/report.md#the-failure-matrix)), and the rest are medians.
 The cost covers 750 ms, and in a burst 0.75 to 3.8 s. `X+conduit` is the second failure.
 

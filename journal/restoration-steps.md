@@ -1,0 +1,56 @@
+# The combined gain of the restoration steps
+
+Five changes were built side by side: [crankback](repair-crankback.md), the [diagnosis of sites](failure-diagnosis.md), the [repair window](repair-precedence.md),
+[incremental plans](incremental-plans.md), and [turns on the cores](repair-cost.md). Their entries give each one's own gain, from the simulator or from 16 noisy cores.
+This entry has their sum on quiet machines. No step was timed alone there.
+
+## Method
+
+600 real processes with default settings, on an otherwise idle virtual machine with 32 AMD EPYC cores. The baseline `7949f21` and the other commit alternated, three runs each.
+
+```sh
+benchmarks/failure_matrix.py workloads/pomona-600 --moments quiet burst-20 --runs 1 --no-control --long-moments --compact
+```
+
+A cell lists the p99 of each run in ms, with the [letters](../docs/report.md#the-failure-matrix) of its missed guards. The options leave out the guard on requests in a burst, and that on paths after 10 s.
+
+## Before the steps
+
+`5c6b2c9` has the restructured core and no speed work. The baseline's first run had 281 s of steal time, its second 64 s, and all others under 7 s.
+
+| | Link | Conduit | Site |
+| --- | --- | --- | --- |
+| Quiet, baseline | 291, 67, 63 | 85, 36, 39 | 636 S, 936 S, 854 S |
+| Quiet, `5c6b2c9` | 65, 67, 65 | 37, 38, 37 | 671 S, 582 SQ, 537 S |
+| Burst, baseline | 449 S, 520 S, 363 S | 141 S, 898 S, 362 S | 1,218 S, 1,560 S, 1,290 S |
+| Burst, `5c6b2c9` | 339, 406, 366 | 453, 347 S, 366 | 1,489 BS, 1,450 S, 2,000 S |
+
+So the restructuring made a quiet site faster, a site in the burst slower, and changed nothing else beyond noise.
+
+## With the steps
+
+The first run of `f06a6ee6` had 248 s of steal time, the baseline's first two had 61 and 76 s, and the others about 10 s.
+
+| | Link | Conduit | Router | Site |
+| --- | --- | --- | --- | --- |
+| Quiet, baseline | 61, 64, 61 | 36, 34, 37 | 158 U, 138 U, 144 U | 992 S, 406 S, 1,037 SQ |
+| Quiet, `f06a6ee6` | 23, 21, 24 | 34, 34, 37 | 42 U, 33 U, 39 | 94, 67, 65 |
+| Burst, baseline | 940 S, 412 S, 390 | 245 S, 790 S, 310 S | 707 S, 1,207 S, 1,027 SUR | 1,347 S, 1,342 S, 1,305 S |
+| Burst, `f06a6ee6` | 30, 28, 28 | 54, 64 R, 35 | 47 U, 40, 44 U | 86, 74, 75 |
+
+The medians of the cost, as CPU seconds; thousands of frames; thousands of signaling messages:
+
+| | Link | Conduit | Router | Site |
+| --- | --- | --- | --- | --- |
+| Quiet, baseline | 4.4; 36; 17 | 4.8; 41; 52 | 6.6; 50; 42 | 12.7; 84; 153 |
+| Quiet, `f06a6ee6` | 3.9; 36; 20 | 5.2; 48; 70 | 5.3; 45; 45 | 8.8; 72; 146 |
+| Burst, baseline | 13.5; 77; 97 | 16.3; 105; 148 | 43.5; 170; 132 | 82.4; 346; 291 |
+| Burst, `f06a6ee6` | 11.1; 72; 100 | 14.8; 99; 163 | 39.3; 218; 187 | 101.5; 549; 530 |
+
+## What the figures say
+
+- We expected that only far fewer messages could bring a site near 100 ms. That guess was wrong. The messages hardly fell, and a quiet site is still 15 times faster:
+  the order of the work decided, because everything but the repairs now leaves the first 110 ms.
+- The planned cut of a conduit, which was already the good case, gained nothing, and sends a third more messages. It is the one to profile next.
+- A router's or a site's loss in the burst causes more messages than before, and the site more CPU time. Their restoration ends within 90 ms, so that cost comes afterwards. It is not traced.
+- The whole benchmark took 12% less CPU time, far from the aim of half.
