@@ -2,6 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 #include <cstring>
+#include <utility>
 
 #include "core/model/invariant.h"
 #include "daemon/transport/tls_context.h"
@@ -96,19 +97,19 @@ std::optional<DatagramContent> DatagramOpener::open_datagram(std::span<unsigned 
   const std::uint64_t sequence = load_big_u64(&datagram[kSequenceOffset]);
   const std::uint64_t epoch = sequence / kDatagramsPerEpoch;
   const std::uint64_t current_epoch = window_.get_highest_sequence() / kDatagramsPerEpoch;
-  if (!window_.is_fresh(sequence) || epoch < current_epoch) {
+  if (!window_.is_fresh(sequence) || epoch < current_epoch || epoch > current_epoch + 1) {
     return std::nullopt;
   }
-  std::optional<EpochCipher> next_cipher;
-  if (epoch > current_epoch) {
-    next_cipher.emplace(source_(epoch), /*is_sealing=*/false);
+  const bool is_next_epoch = epoch > current_epoch;
+  if (is_next_epoch && !next_cipher_) {
+    next_cipher_.emplace(source_(epoch), /*is_sealing=*/false);
   }
-  if (!(next_cipher ? *next_cipher : cipher_).transform_datagram(sequence, datagram)) {
+  if (!(is_next_epoch ? *next_cipher_ : cipher_).transform_datagram(sequence, datagram)) {
     take_tls_error();  // The API's TLS streams share the thread's error queue.
     return std::nullopt;
   }
-  if (next_cipher) {
-    cipher_ = std::move(*next_cipher);
+  if (is_next_epoch) {
+    cipher_ = *std::exchange(next_cipher_, std::nullopt);
   }
   window_.record_sequence(sequence);
   return DatagramContent{

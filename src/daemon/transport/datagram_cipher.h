@@ -98,7 +98,8 @@ class DatagramOpener {
  private:
   std::uint64_t connection_id_;
   ReplayWindow window_;
-  EpochCipher cipher_;  // Of the epoch of the highest sequence number.
+  EpochCipher cipher_;                      // Of the epoch of the highest sequence number.
+  std::optional<EpochCipher> next_cipher_;  // Kept, so that forged datagrams cost one key derivation in all.
   DatagramSecretSource source_;
 };
 
