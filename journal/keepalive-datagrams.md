@@ -47,7 +47,11 @@ planners' drift check 2%. Advanced ticks send 12% more keepalives than fixed one
 | A datagram beside every keepalive of the stream, and early polls, on any link | 45 links behind 1 Mbit/s lost adjacencies in a restoration. By estimate, the extra datagrams took a fifth of the bottleneck | Neither behind a window under 4 KiB. Without early polls on all links below 32 Mbit/s, evidence expired after a sudden rise of the delay |
 | One UDP socket | A dialer that listens on loopback sent nothing | [A further socket](bugs/one_lost_packet_ends_long_adjacency.md) |
 | The simulator held a paused router's frames, but not its datagrams | The two paths had different round trips, so the send window never recovered | It holds both, as the daemon does between machines |
-| The guess that no lost datagram can expire evidence | About 3 of 10,000 seeds reported a tunnel of 20 links `unconfirmed`, when UDP was suddenly blocked, 30% lost or 600 ms late | Open, see below |
+| The guess that no lost datagram can expire evidence | About 3 of 10,000 seeds reported a tunnel of 20 links `unconfirmed`, when UDP was suddenly blocked, 30% lost or 600 ms late | See below |
+| The grace of a late router also postponed its poll | The grace fell at a tick, and the adjacency ended without a poll (seed 14302591) | Polls and the return to the stream ignore the grace |
 
-**Long paths have 200 ms to spare**, and a sender needs about 450 ms to notice that its datagrams are lost. After a first loss, lists now leave twice. The checkers accept `unconfirmed` on a path of over 8 links that loses datagrams,
-and where datagrams are over 125 ms late, as they do behind a queue. They accept no lost adjacency. The full cure is to count an age as listed only once it is acknowledged, and to repeat it on the stream. By estimate that moves a third of the idle lists to the stream, so it was not built.
+**Long paths have 200 ms to spare**, and a sender needs about 500 ms to notice that its datagrams are lost. Sending lists twice after a first loss did not suffice. An exemption in the checkers was tried, and removed, since it only hid a weaker P3.
+A list now takes the stream if the age that the previous one gave is within 500 ms of its limit. On 41 real processes in a line, with UDP blocked ten times for 1 s, the tunnel read `unconfirmed` 7 times before, and never afterwards.
+Those lists wake their receivers again. **The idle figures above precede this change.**
+
+Under 1% of emulated loss, 40 real links of 150 ms lost no adjacency in 180 s with 549 requests. 5 of their 80 ends had lost one while the lab started, which was not traced.

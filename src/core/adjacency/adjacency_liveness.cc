@@ -74,7 +74,7 @@ void Adjacency::check_delivery(const wire::Lease& message, TimePoint now, const 
       window.get_stream_departure_time() < peer_time - kStreamTimeout - grace_.base;
   const bool was_confirmed = connection.datagrams.is_confirmed();
   connection.datagrams.handle_acknowledgment(message.received_datagram_number(), peer_time,
-                                             timers.keepalive_interval + grace_.base);
+                                             timers.keepalive_interval);
   // The ages of the lost datagrams follow on the stream.
   connection.is_keepalive_due |= was_confirmed && !connection.datagrams.is_confirmed();
 }
@@ -128,11 +128,14 @@ void Adjacency::update_expiry() {
   const Timers timers = get_negotiated_timers();
   connection.expiry =
       connection.lease.get_expiry() + (connection.is_outbound_broken ? Duration{} : grace + round_trip);
-  // Behind a small window, a late renewal is more likely queued than lost, and an early poll would join that
-  // queue.
-  connection.poll_time =
-      connection.expiry - (!has_small_window() ? compute_poll_lead(get_lease_timers(timers), round_trip)
-                                               : round_trip + Timers{}.keepalive_interval / 2);
+  // Behind a small window and a queue, a late renewal is probably queued, and an early poll would join it.
+  constexpr Duration kMinQueueingDelay = std::chrono::milliseconds(20);
+  const bool is_congested =
+      has_small_window() && connection.lease.get_timing().round_trip > round_trip + kMinQueueingDelay;
+  // The grace does not postpone a poll, since it can fall at any tick, and evidence gets none.
+  connection.poll_time = connection.lease.get_expiry() + round_trip -
+                         (is_congested ? round_trip + Timers{}.keepalive_interval
+                                       : compute_poll_lead(get_lease_timers(timers), round_trip));
   if (connection.is_up && connection.silence.get_expiry() != kNever) {
     // The peer handles the payload in flight before its next keepalive.
     const TimePoint expiry =

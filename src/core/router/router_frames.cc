@@ -240,7 +240,8 @@ void Router::Modules::send_frame(LinkId link, bool has_notifications) {
   if (has_plans) {
     datagrams.fill_frame(link, *frame, get_remaining_bytes(plan_bytes, budgets.share_bytes, *frame));
   }
-  if (!is_lease_only || !link_state.send_as_datagrams(link, *frame)) {
+  const bool has_urgent_ages = !frame->lsp_ages().empty() && signaling.get_evidence().is_list_urgent(link);
+  if (!is_lease_only || has_urgent_ages || !link_state.send_as_datagrams(link, *frame)) {
     link_state.finish_frame(link, *frame);
     context.output.link_frames.push_back({link, frame->SerializeAsString()});
   }

@@ -15,6 +15,8 @@ constexpr milliseconds kMaxRetryInterval{20};
 
 // A list that takes several keepalives is complete within half of the time that the path has.
 constexpr Duration kMaxListingTime = kPathAgeBudget / 2;
+// From the first lost datagram until its ages are repeated on the stream.
+constexpr milliseconds kDatagramFallbackTime{500};
 
 TimePoint compute_confirmation_time(TimePoint echoed_at, std::uint32_t age_ms) {
   return age_ms < kUnconfirmedAgeMs ? echoed_at - milliseconds(age_ms) : TimePoint::min();
@@ -159,9 +161,11 @@ std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t 
   }
   link.unlisted_count = std::min(link.unlisted_count, link.labels.size());
   link.unlisted_count -= std::min(link.unlisted_count, ages.size());
+  link.is_list_urgent = false;
   for (std::uint32_t& age : ages) {
     link.next_list_index = link.next_list_index + 1 < link.labels.size() ? link.next_list_index + 1 : 0;
     const Label label = link.labels[link.next_list_index];
+    link.is_list_urgent |= get_due_time(entries_[label]) < now + kDatagramFallbackTime;
     age = label << kAgeBitCount | take_age_ms(entries_[label], link, now);
   }
   // A list that keeps growing although less than half of it fits the window is about to fill the link.

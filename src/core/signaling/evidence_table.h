@@ -67,6 +67,9 @@ class EvidenceTable {
   [[nodiscard]] bool is_pacing_list(LinkId in_link, TimePoint now) const;
   // Returns up to `max_count` ages for a keepalive on `in_link`. The next call continues after them.
   [[nodiscard]] std::vector<std::uint32_t> list_ages(LinkId in_link, std::size_t max_count, TimePoint now);
+  // Whether an age of the last list on `in_link` could reach its limit before its sender notices a lost
+  // datagram. Requires a list that was not empty.
+  [[nodiscard]] bool is_list_urgent(LinkId in_link) const { return links_.at(in_link).is_list_urgent; }
   // Returns true once each time that `in_link` becomes too slow to list every age before it expires.
   [[nodiscard]] bool take_overdue_list(LinkId in_link, TimePoint now);
   // The keepalives that left while their link was too slow.
@@ -115,6 +118,7 @@ class EvidenceTable {
     std::size_t unlisted_count = 0;  // Of the pass over `labels` that began at `pass_start`.
     std::size_t list_size = 0;       // Of `labels`, at the last keepalive.
     bool is_list_partial = false;    // The last keepalive had no room for every age.
+    bool is_list_urgent = false;
     TimePoint pass_start;
     TimePoint listed_at;
     TimePoint postponed_at;

@@ -105,14 +105,7 @@ void CheckedSimulator::set_link_conditions(const std::string& link, const LinkCo
                   link, conditions.queueing_delay.count(), conditions.rate_kbps, conditions.datagram_loss,
                   conditions.datagram_jitter.count()));
   simulator_.set_link_conditions(link, conditions);
-  // Very late datagrams age the evidence like a queue. They count as one that is too short to excuse a lost
-  // adjacency.
-  constexpr Duration kLateDatagramQueue = std::chrono::milliseconds(125);
-  const Duration queueing_delay =
-      std::max(conditions.queueing_delay,
-               conditions.datagram_jitter >= kLateDatagramQueue ? kLateDatagramQueue : Duration{});
-  update_exemptions().record_link_impairment(link, queueing_delay, conditions.rate_kbps > 0,
-                                             conditions.datagram_loss > 0);
+  update_exemptions().record_link_impairment(link, conditions.queueing_delay, conditions.rate_kbps > 0);
 }
 
 void CheckedSimulator::set_disk_health(const std::string& router, DiskHealth health) {

@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "core/model/evidence_limits.h"
 #include "core/model/overloaded.h"
 #include "verify/checks/history.h"
 
@@ -140,9 +139,7 @@ void Exemptions::record_disk_damage(const std::string& router) {
   record_disk_loss(router);
 }
 
-void Exemptions::record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow,
-                                        bool loses_datagrams) {
-  update_fault_end(datagram_loss_ends_[link], loses_datagrams, now_);
+void Exemptions::record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow) {
   std::vector<Impairment>& impairments = impairments_[link];
   if (!impairments.empty()) {
     impairments.back().end = std::min(impairments.back().end, now_);
@@ -271,12 +268,6 @@ bool Exemptions::may_lack_evidence(const Path& path) const {
   Duration round_trip_delay{};
   for (const DirectionIndex direction : path) {
     const Impairment impairment = get_impairment(mirror_.get_graph().get_link(direction).name);
-    // Only a path that needs early keepalives has no time to spare for a lost one.
-    if (std::ssize(path) * Timers{}.keepalive_interval > kTargetEvidenceAge &&
-        has_time_since(datagram_loss_ends_, mirror_.get_graph().get_link(direction).name,
-                       now_ - kRerouteDeadline)) {
-      return true;
-    }
     round_trip_delay += impairment.is_slow ? kToleratedQueueingDelay : 2 * impairment.queueing_delay;
   }
   return round_trip_delay >= kToleratedQueueingDelay;

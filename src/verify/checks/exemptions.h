@@ -31,8 +31,7 @@ class Exemptions {
   void record_commit(const std::string& router, std::uint64_t index);
   void record_disk_health(const std::string& router, bool is_healthy);
   // A queue in both directions of the link, or a low bit rate. Zero and false end it.
-  void record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow,
-                              bool loses_datagrams = false);
+  void record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow);
   // An empty `side` ends the partition.
   void record_management_partition(const std::set<std::string>& side);
   // Rows on the disk of a stopped router have been changed.
@@ -162,7 +161,6 @@ class Exemptions {
 
   // The end of the latest fault of each router or session, or kEndOfTime while it lasts.
   std::map<std::string, UnixTime> disk_fault_ends_;
-  std::map<std::string, UnixTime> datagram_loss_ends_;  // By link.
   std::map<SessionId, UnixTime> partition_ends_;
   std::map<std::string, UnixTime> process_start_times_;  // Of the latest start or resumption.
   // Of the latest reconfiguration before or after which the router had no feedback.

@@ -103,6 +103,24 @@ INSTANTIATE_TEST_SUITE_P(Links, Firewall,
                          testing::Values(FirewallCase{1ms}, FirewallCase{200ms},
                                          FirewallCase{8ms, kFastTimers}));
 
+TEST_F(Keepalives, FirewallTakesNoTunnelOfALongPathDown) {
+  std::vector<ScenarioLink> links;
+  for (char router = 'a'; router < 'z'; ++router) {
+    links.push_back({.name = {router, static_cast<char>(router + 1)}});
+  }
+  start_network(links);
+  add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 1});
+
+  for (int round = 0; round < 40; ++round) {
+    for (const ScenarioLink& link : links) {
+      get_network().set_link_conditions(link.name, {.datagram_loss = round % 2 == 0 ? 1.0 : 0.0});
+    }
+    run_for(1370ms);
+  }
+
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
 // The requests renew the leases, so only the missing acknowledgments reveal that the ages are lost.
 TEST_F(Keepalives, AgesReturnToTheStreamOfABusyLinkIfOneDirectionDropsDatagrams) {
   start_network({{"ab"}});
