@@ -1,6 +1,7 @@
 """`pomona router restart` on real processes."""
 import contextlib
 import os
+import re
 import shutil
 import signal
 import socket
@@ -107,6 +108,48 @@ def test_a_configuration_that_cannot_take_over_is_refused(ring, old_text, new_te
     assert message in ring.run("router", "restart", "r0", expected_status=1).stderr
     assert list_boot_ids(ring) == boot_ids
     ring.add_tunnel("r0", "video", "r1", 2000)
+
+
+def replace_in_file(path, pattern, replacement):
+    text, count = re.subn(pattern, replacement, path.read_text())
+    assert count > 0
+    path.write_text(text)
+
+
+# r0 dials its links, and r3 accepts them. Nothing listens on the address 127.0.0.2.
+@pytest.mark.parametrize("router, is_reloaded", [("r0", False), ("r0", True), ("r3", False), ("r3", True)])
+def test_settings_that_prevent_a_reconnection_are_refused(ring, router, is_reloaded):
+    ring.add_tunnel("r0", "video", "r3", 1000)
+    paths, boot_ids = list_paths(ring), list_boot_ids(ring)
+    config_path = ring.get_config_path(router)
+    edits = [("tls_group", config_path, "X25519", "P-256"),
+             ("address", config_path, 'address = "127.0.0.1', 'address = "127.0.0.2')]
+    if not is_reloaded:  # A reload of an unknown key closes the connections.
+        edits.append(("network key", ring.directory / "secrets/network.key", "[0-9a-f]{64}", "ab" * 32))
+    for setting, path, pattern, replacement in edits:
+        original_text = path.read_text()
+        replace_in_file(path, pattern, replacement)
+        if is_reloaded:
+            assert ring.call_api(router, "POST", "/v1/reload")[0] < 300
+        error = ring.run("router", "restart", router, "--timeout", "5", expected_status=1).stderr
+        assert "could not reconnect" in error and setting in error
+        path.write_text(original_text)
+        assert ring.call_api(router, "POST", "/v1/reload")[0] < 300
+    assert list_boot_ids(ring) == boot_ids
+    ring.run("router", "restart", router)
+    assert list_paths(ring) == paths
+
+
+def test_a_tls_group_that_all_routers_have_reloaded_permits_a_restart(ring):
+    ring.add_tunnel("r0", "video", "r2", 1000)
+    paths = list_paths(ring)
+    routers = list(list_boot_ids(ring))
+    for router in routers:
+        replace_in_file(ring.get_config_path(router), "X25519", "P-256")
+        assert ring.call_api(router, "POST", "/v1/reload")[0] < 300
+    ring.run("router", "restart", "--all")
+    assert list_paths(ring) == paths
+    assert not any(ring.fetch(router, "status")["counters"]["refused_connections"] for router in routers)
 
 
 class InstalledRouter(StandaloneRouter):

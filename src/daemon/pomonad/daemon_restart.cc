@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "daemon/pomonad/daemon.h"
+#include "daemon/pomonad/reconnection_check.h"
 #include "daemon/transport/clock.h"
 
 namespace pomona {
@@ -20,8 +21,15 @@ void Daemon::begin_restart(ReplyHandler handle_reply) {
   }
   is_rehearsing_ = true;
   const auto handover = std::make_shared<const ProcessHandover>(export_handover());
-  file_reader_.submit_job([this, handover, file = config_file_, handle_reply = std::move(handle_reply)] {
-    return [this, result = rehearse_handover(*handover, file), handle_reply] {
+  file_reader_.submit_job([this, handover, file = config_file_, running = configuration_,
+                           links = get_link_summaries(), replicas = get_status().replicas,
+                           handle_reply = std::move(handle_reply)] {
+    const auto result = rehearse_handover(*handover, file).and_then([&] {
+      // The new program may accept a file that this one cannot read.
+      return check_reconnection(running, load_next_configuration(running, file).value_or(running), links,
+                                replicas);
+    });
+    return [this, result, handle_reply] {
       is_rehearsing_ = false;
       if (result) {
         restart_error_.clear();

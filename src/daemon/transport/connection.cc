@@ -240,6 +240,10 @@ void Connection::read_socket() {
   if (phase_ == Phase::kHandshaking) {
     start_handshake_timeout();
     if (tls_->is_established()) {
+      if (!peer_.stream) {  // A trial connection. Its handshake timeout has scheduled it for destruction.
+        finish();
+        return;
+      }
       handle_established();
     }
     flush_frames(read_monotonic_clock());

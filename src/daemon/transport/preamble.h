@@ -12,7 +12,8 @@ struct Preamble {
   std::string key_id;
   std::string dialer;
   std::string acceptor;
-  std::string link;  // Empty for a replica session, whose owner is the dialer.
+  std::string link;       // Empty for a replica session, whose owner is the dialer.
+  bool is_trial = false;  // The connection ends with its handshake, and carries no stream.
 
   bool operator==(const Preamble&) const = default;
 };

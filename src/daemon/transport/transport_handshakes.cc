@@ -111,6 +111,9 @@ tl::expected<NetworkKey, std::string> Transport::admit_dialer(Connection& connec
   if (preamble.acceptor != settings_.name || preamble.dialer == settings_.name) {
     return refuse(fmt::format("dialed router {}, but this is {}", preamble.acceptor, settings_.name));
   }
+  if (preamble.is_trial) {
+    return *key;
+  }
   if (preamble.link.empty()) {
     connection.get_peer().stream = SessionId{.owner = preamble.dialer, .replica = settings_.name};
     return *key;
