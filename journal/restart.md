@@ -64,6 +64,7 @@ With Open vSwitch on `pomona-60`, a restart of every router lost none of 43,935 
 | A connection that had not resumed yet counted as a link too slow for its evidence | 9 of 8,000 seeds | No ages are listed on it |
 | A handshake that met a brief silent cut never timed out, so the restart did | 1 of 8,000 seeds | The handshake keeps its own timeout |
 | An end kept an adjacency that its peer had given up until the next one was up | 1 of 10,000 seeds | The hello ends it |
+| Settings with which no new connection works isolated the router | A restart with another `tls_group` | [Trial connections](bugs/restart_with_new_link_settings_isolates_router.md) |
 | `lab run --attach` reported the new boot as a crash | Reading the driver | The counter `handovers_imported` |
 
 The handover grows with the state. At `-O1` on 2 cores, a head-end with 30,000 tunnels and a transit router with 40,000 restarted without harm. With 40,000 and 100,000 they took too long, and tunnels read
