@@ -29,7 +29,7 @@ renews it after a query for events, whose answer proves the mirror current; the 
 
 A router enters its range when its table is read, or when a Path says that its head-end has entered its own. The Path matters after a lost disk: restorations arrive before the
 forwarder has reconnected. The range's end is stored 4,096 to 8,192 labels ahead, so nothing waits for the disk. What remains is a matter of chance: after a lost or an old disk the new
-range is random, and harms only if it meets an old label that a stale upstream switch still sends within its lease.
+range is random, and harms only if it meets an old label that a stale upstream switch still sends within its lease. [One explored seed did that](bugs/old_disk_reuses_quarantined_label.md).
 
 ## Make-before-break
 

@@ -261,6 +261,40 @@ TEST_F(Forwarding, RestartReusesNoLabel) {
   apply_action(StartRouterAction{"a"});
 }
 
+// An expected failure: see journal/bugs/old_disk_reuses_quarantined_label.md. Each boot of b reads the same
+// end of its range, so about one in eight assigns labels that the switch of the dead head-end still sends.
+TEST_F(Forwarding, RestartFromAnOldDiskStillReusesALabel) {
+  constexpr int kTunnelsPerHeadEnd = 2000;
+  constexpr int kMaxRestartCount = 100;
+  const std::string violation_text = " of b, which belongs to ";
+  start_network({{.name = "ab", .capacity_mbps = 10'000},
+                 {.name = "bd", .capacity_mbps = 10'000},
+                 {.name = "ad", .metric = 100}});
+  get_network().attach_forwarders({1ms, 1ms, 1ms});
+  run_for(1s);
+  apply_action(SnapshotDiskAction{"b"});
+  restart_router("b");
+  wait_for_convergence();
+  for (const std::string prefix : {"a/t", "d/t"}) {
+    for (int index = 0; index < kTunnelsPerHeadEnd; ++index) {
+      submit_put(prefix + std::to_string(index), {.tail_end = "b", .bandwidth_mbps = 1});
+    }
+    run_for(1s);
+  }
+  ASSERT_THAT(get_network().get_violations(), IsEmpty());
+
+  for (int count = 0; count < kMaxRestartCount && get_network().get_violations().empty(); ++count) {
+    apply_action(KillRouterAction{"a"});
+    restart_router("b", DiskChoice::kSnapshot);
+    run_for(5s);
+    apply_action(StartRouterAction{"a"});
+    run_for(5s);
+  }
+  EXPECT_THAT(get_network().get_violations(),
+              testing::Contains(testing::Field(&Violation::message, testing::HasSubstr(violation_text))));
+  allow_violations(violation_text);
+}
+
 TEST_F(Forwarding, AcknowledgmentOfAnotherBootOrAFutureVersionIsRefused) {
   start_diamond({1ms, 1ms, 1ms, 1ms});
   const std::uint64_t boot_id = get_status("b").boot_id;
