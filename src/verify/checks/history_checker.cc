@@ -59,7 +59,8 @@ void HistoryChecker::advance_time(UnixTime time) {
 }
 
 void HistoryChecker::record_handover(RouterIndex router, UnixTime start_time) {
-  mirror_.suspend_tunnel_reports(router, start_time);
+  // The new process's first slice runs at `start_time`, and its events are checked.
+  mirror_.suspend_tunnel_reports(router, start_time - Duration(1));
   exemptions_.record_handover(graph_.get_router_name(router));
 }
 

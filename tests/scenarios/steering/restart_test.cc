@@ -70,6 +70,30 @@ TEST_F(Restart, OfEachRoleChangesNoTunnelLabelOrLink) {
   EXPECT_EQ(sum_counter("forwarder_timeouts"), 0);
 }
 
+TEST_F(Restart, CheckerReportsADownEventInTheFirstSlice) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {"d", 600});
+  wait_for_convergence();
+  const TunnelEvent up_event = get_events("a/t").back();
+  TunnelEvent down_event = up_event;
+  down_event.state = TunnelState::kDown;
+  down_event.cause = ChangeCause::kLinkFailure;
+  down_event.path.clear();
+  get_network().set_output_hook([this, up_event, down_event, boot_id = get_simulator().get_boot_id("a")](
+                                    const std::string& router, Output& output) mutable {
+    if (router == "a" &&
+        std::exchange(boot_id, get_simulator().get_boot_id("a")) != get_simulator().get_boot_id("a")) {
+      output.events.emplace_back(down_event);
+      output.events.emplace_back(up_event);
+    }
+  });
+  restart_without_outage("a");
+  wait_for_convergence();
+  EXPECT_THAT(get_network().get_violations(),
+              ElementsAre(testing::Field(&Violation::message, HasSubstr("a/t lost its path"))));
+  allow_violations("a/t lost its path");
+}
+
 // On such a path, the head-end's evidence is usually within a restart's duration of its limit.
 TEST_F(Restart, RefreshesTheEvidenceOfALongPathFirst) {
   start_network(make_line('t', 10ms));
