@@ -33,7 +33,7 @@ class Exploration {
     if (seed_class == 4 || seed_class == 5) {
       add_frequent_disturbance([this] { faults_.restart_router(); });
     }
-    if (seed_class == 2 || seed_class == 4) {
+    if (seed_class == 2 || seed_class == 5) {
       add_frequent_disturbance([this] { faults_.disturb_datagrams(); });
     }
     // Some seeds begin while the routers are still starting.
