@@ -2,6 +2,7 @@
 
 Arguments: POMONA [DELAY_MS [LOSS_PERCENT [together|all]]]. The network is an idle ring of eight routers.
 Expected: each restart succeeds or is refused, and no tunnel has an outage within DURATION_S.
+CONTROL=1 loses no packet.
 """
 import concurrent.futures
 import json
@@ -9,9 +10,9 @@ import sys
 import time
 
 from lab_support import Lab, get_integer_argument, make_link, make_topology
-from map_support import exit_with_verdict
+from map_support import IS_CONTROL, exit_with_verdict
 
-DELAY_MS, LOSS_PERCENT = get_integer_argument(2, 30), get_integer_argument(3, 2)
+DELAY_MS, LOSS_PERCENT = get_integer_argument(2, 30), 0 if IS_CONTROL else get_integer_argument(3, 2)
 IS_SEQUENTIAL = sys.argv[4:] == ["all"]
 DURATION_S = 50
 
