@@ -57,8 +57,9 @@ constexpr int kAgeLimitReductionPerLag = 100;
 constexpr Duration kMaxAgeLimitReduction = milliseconds(300);
 
 // Answers are handled as they arrive. So that they take no slice longer than a lease, a saturated router has
-// at most this time divided by its lag in unanswered moves: 160 at a lag of 100 ms.
-constexpr Duration kMoveWindowTimesLag = seconds(16);
+// at most this time divided by its lag in unanswered moves: 120 at a lag of 100 ms. Its timers are far apart,
+// so its lag understates its wait for a core.
+constexpr Duration kMoveWindowTimesLag = seconds(12);
 
 }  // namespace
 

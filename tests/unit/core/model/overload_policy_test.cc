@@ -87,7 +87,7 @@ TEST_F(OverloadPolicyTest, SaturationSuspendsMovesAndLengthensPathTimeouts) {
 
   EXPECT_FALSE(policy.is_admitted(WorkClass::kMove));
   EXPECT_TRUE(policy.is_admitted(WorkClass::kRepair));
-  EXPECT_EQ(policy.get_move_window(), 160);
+  EXPECT_EQ(policy.get_move_window(), 120);
   EXPECT_EQ(policy.get_path_timeout(5, 30ms), 230ms + 10 * 200ms);
   EXPECT_EQ(policy.get_lease_grace().base, Timers{}.hold_time);
 }
