@@ -70,7 +70,10 @@ class OutageSnapshot {
   OutagePage read_page() {
     OutagePage page;
     UnixTime first_start = UnixTime::max();
-    visit_periods([&](std::string_view /*name*/, std::string_view /*customer*/, UnixInterval period) {
+    visit_periods([&](std::string_view name, std::string_view customer, UnixInterval period) {
+      if (!query_.customer.empty()) {
+        customer_periods_.emplace(name, CustomerPeriod{std::string(customer), period});
+      }
       page.has_tunnel = true;
       first_start = std::min(first_start, period.start);
     });
@@ -131,6 +134,27 @@ class OutageSnapshot {
  private:
   using IntervalsByName = std::map<std::string, std::vector<UnixInterval>>;
 
+  struct CustomerPeriod {
+    std::string customer;
+    UnixInterval period;
+  };
+
+  // Returns the selected customer whom `outage` concerns: `first_customer`, or one who got the tunnel before
+  // its end.
+  [[nodiscard]] std::optional<std::string_view> find_selected_customer(std::string_view name,
+                                                                       std::string_view first_customer,
+                                                                       UnixInterval outage) const {
+    if (matches_customer(query_.customer, first_customer)) {
+      return first_customer;
+    }
+    for (auto [entry, end] = customer_periods_.equal_range(name); entry != end; ++entry) {
+      if (measure_overlap(outage, entry->second.period) > Duration{}) {
+        return entry->second.customer;
+      }
+    }
+    return std::nullopt;
+  }
+
   // The index has all that this reads.
   std::vector<UnixInterval> read_tunnel_outages(std::string_view name, UnixInterval period) {
     std::vector<UnixInterval> outages;
@@ -188,7 +212,9 @@ class OutageSnapshot {
                           to_unix_us(query_.to), query_.name});
     const std::size_t limit = query_.limit == 0 ? kMaxOutagesPerPage : query_.limit;
     while (rows.read_next_row()) {
-      if (!matches_customer(query_.customer, rows.get_bytes(2)) || !matches_failure(query_, rows, 7)) {
+      const auto customer =
+          find_selected_customer(rows.get_bytes(1), rows.get_bytes(2), get_row_interval(rows, 4));
+      if (!customer || !matches_failure(query_, rows, 7)) {
         continue;
       }
       if (page.outages.size() == limit) {
@@ -200,7 +226,7 @@ class OutageSnapshot {
       page.outages.push_back({.id = rows.get_integer(0),
                               .head_end = source_.head_end,
                               .name = std::string(rows.get_bytes(1)),
-                              .customer = std::string(rows.get_bytes(2)),
+                              .customer = std::string(*customer),
                               .bandwidth_mbps = rows.get_integer(3),
                               .start = start,
                               .end = end == UnixTime::max() ? std::nullopt : std::optional(end),
@@ -219,6 +245,8 @@ class OutageSnapshot {
   UnixTime complete_since_;
   UnixInterval window_;
   std::vector<UnixInterval> unknown_periods_;  // Disjoint and in order.
+  std::multimap<std::string, CustomerPeriod, std::less<>>
+      customer_periods_;  // By name, for a query with a customer.
 };
 
 template <typename Result>

@@ -275,6 +275,8 @@ TEST_F(OutageStoreTest, EachCustomerGetsItsPartOfAnOutageAlsoAfterTheDeletion) {
   const AvailabilityView former = read_rows({.customer = "ACME"}).at(0);
   EXPECT_EQ(std::tuple(former.service_time, former.downtime, former.is_deleted), std::tuple(107s, 2s, true));
   EXPECT_EQ(read_rows({.customer = "Bank"}).at(0).downtime, 3s);
+  EXPECT_EQ(read_page({.customer = "bank"}).outages.at(0).customer, "Bank");
+  EXPECT_THAT(read_page({.customer = "Ban"}).outages, IsEmpty());
   EXPECT_EQ(read_rows({.srlg = "duct"}).size(), 2);
   EXPECT_THAT(read_rows({.srlg = "duc"}), IsEmpty());
   EXPECT_FALSE(read_page({.customer = "Ban"}).has_tunnel);
