@@ -57,6 +57,7 @@ def test_an_outage_outlasts_a_restart_and_the_deletion_and_each_filter_finds_it(
                               "end_unix_us": repair_time_us}.items()
     assert cut_time_us - 500_000 < outage["start_unix_us"] < repair_time_us
     wait_until(lambda: "\npomona_outages_total 1\n" in lab.call_api("r0", "GET", "/metrics")[1])
+    [outage] = list_outages(lab)  # Its start is final only once it is counted.
     assert lab.fetch("r0", "status")["counters"]["outage_us"] == outage["duration_us"]
 
     restart_router(lab, "r0")
