@@ -47,6 +47,21 @@ The medians of the cost, as CPU seconds; thousands of frames; thousands of signa
 | Burst, baseline | 13.5; 77; 97 | 16.3; 105; 148 | 43.5; 170; 132 | 82.4; 346; 291 |
 | Burst, `f06a6ee6` | 11.1; 72; 100 | 14.8; 99; 163 | 39.3; 218; 187 | 101.5; 549; 530 |
 
+## Harder cases
+
+`d9628189`, for the busiest conduit, with `--moments wave second-50` and with `--tight`. A second number is the p99 by bandwidth. The steal time was 4 to 123 s a run.
+
+| | Baseline | `d9628189` | CPU s, baseline; now |
+| --- | --- | --- | --- |
+| Wave | 132 Q, 105 Q, 114 SQ | 62 Q, 59 Q, 33 Q | 20; 20 |
+| The second conduit, 50 ms later | 654 S, 794 S, 660 S | 96 M, 123 M, 72 M | 12; 10 |
+| `-tight`, quiet | 189, 122, 106 | 54, 80, 62 | 9; 8 |
+| `-tight`, burst | Over 2,000 BS in each | 103/362 S, 140/920 S, 108/296 S | 108; 115 |
+
+The guard on path lengths after a second failure held in the baseline, so part of that gain comes from longer paths.
+These runs broke no promise. On 16 cores that also ran compilers, the burst on `-tight` had working tunnels read `unconfirmed`. There, a site and then a conduit
+on `-tight` (`--phases site:second-50,site:second-50 --rest-ms 8000 --seed 9`) had 5 and 8,042 violations, among them tunnels that were up 2 s after the failure. That is not traced.
+
 ## What the figures say
 
 - We expected that only far fewer messages could bring a site near 100 ms. That guess was wrong. The messages hardly fell, and a quiet site is still 15 times faster:
