@@ -121,7 +121,8 @@ def test_interrupted_drain_is_reported_and_completed_by_a_repeat(lab):
         assert "Repeat the command" in command.stderr.read()
     assert lab.call_api("z", "DELETE", "/v1/drains/srlg/c2")[0] == 204
     assert lab.run_json("drain", "list")["drains"][0]["missing_routers"] == ["z"]
-    wait_until(lambda: lab.fetch_link("z", "b_z")["drained"])  # Only the record of b can show that.
+    # Only the record of b can show the drain, within P4's deadline.
+    wait_until(lambda: lab.fetch_link("z", "b_z")["drained"], timeout_s=10)
     lab.run("drain", "srlg", "c2")
     assert lab.run_json("drain", "list")["drains"] == [{"kind": "srlg", "name": "c2", "routers": ["b", "z"]}]
 

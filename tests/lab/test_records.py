@@ -52,12 +52,13 @@ def cut_duct(lab):
 @pytest.mark.sanitized
 def test_an_outage_outlasts_a_restart_and_the_deletion_and_each_filter_finds_it(lab):
     cut_time_us, repair_time_us = cut_duct(lab)
-    [outage] = list_outages(lab)
-    assert outage.items() >= {"head_end": "r0", "name": "video", "cause": "link_failure", "links": ["r0_r1"],
-                              "end_unix_us": repair_time_us}.items()
-    assert cut_time_us - 500_000 < outage["start_unix_us"] < repair_time_us
+    [provisional] = list_outages(lab)
     wait_until(lambda: "\npomona_outages_total 1\n" in lab.call_api("r0", "GET", "/metrics")[1])
     [outage] = list_outages(lab)  # Its start is final only once it is counted.
+    for row in (provisional, outage):
+        assert row.items() >= {"head_end": "r0", "name": "video", "cause": "link_failure", "links": ["r0_r1"],
+                               "end_unix_us": repair_time_us}.items()
+        assert cut_time_us - 500_000 < row["start_unix_us"] < repair_time_us
     assert lab.fetch("r0", "status")["counters"]["outage_us"] == outage["duration_us"]
 
     restart_router(lab, "r0")
