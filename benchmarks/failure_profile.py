@@ -2,8 +2,9 @@
 """Profile all processes of a lab with `perf`, from each failure to its 99th percentile of restoration.
 
 It needs the right to trace the kernel, and programs with frame pointers. It records only the cores on which
-it may run. For each failure it prints the CPU time by class and function, the system calls and wake-ups, and
-the hops of slow tunnels. The output directory also gets the stacks, in the folded format of flame graphs.
+it may run. For each failure it prints the CPU time by class and function, the system calls and wake-ups, the
+hops of slow tunnels, and the time budget of journal/time-budget.md. The output directory also gets the
+stacks, in the folded format of flame graphs.
 """
 from __future__ import annotations
 
@@ -17,6 +18,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from failure_profile_budget import print_time_budget
 from failure_profile_output import Failure, print_failure
 from failure_profile_trace import TRACEPOINTS, read_trace
 from running_lab import Json, RunningLab, add_lab_arguments, run_pomona
@@ -139,6 +141,7 @@ def main() -> None:
         trace.samples = [sample for sample in trace.samples if sample.pid in failure.router_pids]
         (output / f"{index}.folded").write_text(trace.format_folded_stacks(failure.router_pids))
         print_failure(failure, cut, trace, links)
+        print_time_budget(failure, cut, trace)
 
 
 if __name__ == "__main__":

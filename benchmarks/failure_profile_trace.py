@@ -38,6 +38,8 @@ class Trace:
     counts: dict[int, Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
     running: dict[int, list[Interval]] = field(default_factory=lambda: defaultdict(list))
     runnable: dict[int, list[Interval]] = field(default_factory=lambda: defaultdict(list))
+    # The uninterruptible sleeps of all threads, by process ID.
+    disk_waits: dict[int, list[Interval]] = field(default_factory=lambda: defaultdict(list))
 
     def format_folded_stacks(self, router_pids: dict[int, str]) -> str:
         stacks = Counter(";".join([sample.program, router_pids[sample.pid],
@@ -68,6 +70,7 @@ def read_trace(path: Path, start: float, end: float, period_us: int) -> Trace:
         check=True, text=True, errors="replace", stdout=subprocess.PIPE, stderr=subprocess.DEVNULL).stdout
     running_since: dict[int, float] = {}
     runnable_since: dict[int, float] = {}
+    disk_wait_since: dict[int, tuple[int, float]] = {}
     for line in text.splitlines():
         if frame := FRAME.match(line):
             trace.samples[-1].stack.append((shorten_function(frame[1]), Path(frame[2]).name))
@@ -81,12 +84,17 @@ def read_trace(path: Path, start: float, end: float, period_us: int) -> Trace:
                 if switch[2].startswith("R"):
                     trace.counts[old_thread]["preemptions"] += 1
                     runnable_since[old_thread] = now
+                elif switch[2].startswith("D"):
+                    disk_wait_since[old_thread] = (int(header[2]), now)
                 trace.runnable[new_thread].append((runnable_since.pop(new_thread, now), now))
                 running_since[new_thread] = now
             elif event == "sched:sched_wakeup" and (wakeup := WAKEUP.match(header[6])):
                 if (thread := int(wakeup[1])) not in running_since:
                     trace.counts[thread]["wake-ups"] += 1
                     runnable_since.setdefault(thread, now)
+                if thread in disk_wait_since:
+                    pid, since = disk_wait_since.pop(thread)
+                    trace.disk_waits[pid].append((since, now))
             else:
                 trace.counts[int(header[3])][event.split(":")[1].removeprefix("sys_enter_")] += 1
     return trace

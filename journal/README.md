@@ -24,6 +24,7 @@ Each entry records a design decision: the problem, the options with their number
 | --- | --- |
 | [restoration](restoration.md) | How do 3,000 tunnels reroute at once without competing for the same links? |
 | [restoration-steps](restoration-steps.md) | What did crankback, diagnosis, precedence and cheap plans gain together, on 32 quiet cores? |
+| [time-budget](time-budget.md) | Where does the time of a restoration go, and what is its limit? |
 | [incremental-plans](incremental-plans.md) | How does planning cost only as much as the change? |
 | [failure-diagnosis](failure-diagnosis.md) | How do routers tell a lost site from a cut conduit, without delaying a cut? |
 | [head-end-states](head-end-states.md) | How are the states of a tunnel and of a setup kept explicit? |

@@ -1,0 +1,52 @@
+# Where the time of a restoration goes
+
+We wanted to know whether routers are busy, late or idle during a restoration, before choosing what to speed up.
+
+## Method
+
+600 real processes and 40,000 tunnels on one virtual machine with 32 Xeon cores, so a "machine" below is one router's process. Each column is one run under `perf`,
+which samples every core and records every context switch. The host was shared: steal time was 13 to 234 s a run. So the shares are more reliable than the times, which are longer than [those of a quiet machine](restoration-steps.md).
+
+```sh
+benchmarks/failure_profile.py workloads/pomona-600 --phases site:burst-20
+```
+
+**The limit** is the larger of two times.
+
+- *Link delay:* the p99 of the [floor](../docs/report.md#cuts), which is the notice's way to the head-end and one round trip. A repair can be a few ms below it.
+- *Transport:* the frames and wake-ups of the quiet failure, at 23 and 21 µs each, spread over 32 cores, with no protocol work. That is 3 ms for the link (1,790 frames, 2,350 wake-ups),
+  7 ms for the conduit (6,070; 3,700) and 14 ms for the site (13,500; 6,600). A burst adds nothing, because its requests may wait.
+
+So link delay is the limit in every column. A router's states are counted over the routers that reserve or own a restored tunnel, until 90% of them have finished, or until the tunnels' p99 if that is sooner.
+
+## Commit `ca65520a`
+
+| Times in ms | Link | Conduit | Site | Conduit, burst | Site, burst | `-tight`: conduit, burst | `-tight`: site |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Tunnels hit | 1,026 | 3,756 | 5,807 | 3,743 | 5,808 | 4,088 | 5,386 |
+| **p99; the limit** | **27; 25** | **33; 25** | **72; 25** | **47; 25** | **284; 25** | **199; 28** | **180; 28** |
+| The typical tunnel (p50) | 20 | 20 | 44 | 29 | 83 | 61 | 60 |
+| CPU time until the p99, over 32 cores | 11 | 29 | 64 | 45 | 279 | 197 | 167 |
+| Reserving: 50% of the routers have finished; 90%; the last | 16; 20; 21 | 24; 29; 34 | 60; 69; 73 | 38; 46; 50 | 166; 270; 312 | 376; 1,509; 1,592 | 217; 499; 806 |
+| Head-ends with all restored tunnels up: the same | 20; 24; 28 | 27; 32; 38 | 59; 69; 76 | 38; 46; 51 | 188; 277; 324 | 89; 203; 1,692 | 83; 175; 827 |
+| Computing, % | 3.0 | 4.4 | 3.9 | 4.5 | 4.1 | 4.1 | 3.9 |
+| Sending and receiving, with TLS, % | 0.9 | 1.3 | 1.1 | 1.2 | 1.1 | 1.2 | 1.1 |
+| Any thread on disk, % | 0 | 0 | 0 | 0 | 1.1 | 0.1 | 0 |
+| Waiting for a core, % | 2 | 26 | 41 | 24 | 60 | 61 | 46 |
+| Waiting for a message or a timer, % | 94 | 68 | 54 | 70 | 35 | 34 | 49 |
+| Busy cores | 14 | 29 | 29 | 30 | 31 | 32 | 30 |
+| Typical tunnel: reservations; its routers' waits for a core | 6; 1 | 5; 9 | 10; 29 | 5; 15 | 10; 58 | 9; 42 | 13; 42 |
+| The slowest 5% before the p99: the same | 6; 1 | 7; 16 | 14; 44 | 9; 21 | 10; 222 | 20; 99 | 29; 115 |
+
+With 19 routers a core, 5.3% is all the running time that a router can get on average.
+
+**Why the last ones were last.**
+
+- *The link* waits for fiber, and is at its limit. Its last tunnels meet routers with more work: 6 ms of it, against 4.
+- *Everything else is short of CPU time.* The p99 is within 13% of the CPU time divided by the cores, and the time from 90% to the last router is at most a sixth of the whole. So each router needs less to do; spreading the work gains nothing.
+- *The site in the burst* has a cliff. Its slowest tunnels make no more reservations than the typical one, but wait four times as long for cores. They outlast the [repair window](repair-precedence.md) of 110 ms,
+  and then compete with the flooding and the requests that it held back. On the quiet machine the same failure mostly ends inside the window, at 73 to 109 ms.
+- *`-tight`* has the only long tail, of 0.7 to 1.5 s. Its slow tunnels make two to three times the reservations of the typical one, because they run into full links and start again.
+
+**What the cores do** is nearly the same in every column: the router's own code 43 to 48%, TLS 11 to 13%, the allocator 8 to 10%, protobuf 6 to 8%, other libraries 6 to 8%, and the kernel 18 to 22%.
+No class has over 5%. A site's repair spends 150 µs for each frame, so the number of frames and the cost of running with cold caches matter more than any one function.
