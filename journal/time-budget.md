@@ -43,7 +43,7 @@ With 19 routers a core, 5.3% is all the running time that a router can get on av
 **Why the last ones were last.**
 
 - *The link* waits for fiber, and is at its limit. Its last tunnels meet routers with more work: 6 ms of it, against 4.
-- *Everything else is short of CPU time.* The p99 is within 13% of the CPU time divided by the cores, and the time from 90% to the last router is at most a sixth of the whole. So each router needs less to do; spreading the work gains nothing.
+- *Everything else is short of CPU time.* The p99 is within 13% of the CPU time divided by the cores, and on `pomona-600` the time from 90% to the last router is at most a sixth of the whole. So each router needs less to do; spreading the work gains nothing.
 - *The site in the burst* has a cliff. Its slowest tunnels make no more reservations than the typical one, but wait four times as long for cores. They outlast the [repair window](repair-precedence.md) of 110 ms,
   and then compete with the flooding and the requests that it held back. On the quiet machine the same failure mostly ends inside the window, at 73 to 109 ms.
 - *`-tight`* has the only long tail, of 0.7 to 1.5 s. Its slow tunnels make two to three times the reservations of the typical one, because they run into full links and start again.
