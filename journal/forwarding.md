@@ -28,8 +28,20 @@ renews it after a query for events, whose answer proves the mirror current; the 
 | **Small labels until packets follow them, then a stored range** | Chosen. Without a forwarder a router sends the same bytes as before, and stores nothing |
 
 A router enters its range when its table is read, or when a Path says that its head-end has entered its own. The Path matters after a lost disk: restorations arrive before the
-forwarder has reconnected. The range's end is stored 4,096 to 8,192 labels ahead, so nothing waits for the disk. What remains is a matter of chance: after a lost or an old disk the new
-range is random, and harms only if it meets an old label that a stale upstream switch still sends within its lease. [One explored seed did that](bugs/old_disk_reuses_quarantined_label.md).
+forwarder has reconnected. The range's end is stored 4,096 to 8,192 labels ahead, so nothing waits for the disk. After a lost or an old disk the new
+range is random, and can meet an old label that a stale upstream switch still sends within its lease. [One explored seed did that](bugs/old_disk_reuses_quarantined_label.md).
+
+## The tag
+
+No router can know the labels of a boot that its disk has forgotten, so the packet itself must name its tunnel.
+
+| Option | Outcome |
+| --- | --- |
+| The forwarder refuses a label that its switch has had for another tunnel | Not built. It misses a replaced host, whose switch is empty, and needs a new error path in signaling |
+| A second label, which the tail-end checks | Not built. Its 20 bits collide once in a million repeated labels, it costs 4 bytes a packet, and a stray packet uses the other tunnel's bandwidth up to its tail-end |
+| **46 bits of the tunnel's ID in the Ethernet source address** | Chosen. Links are point-to-point, so the address had no use. It costs no byte and no message, and the first wrong hop drops the frame |
+
+The quarantine stays, for forwarders of other switches, and so that a tunnel's own old label causes no loop. The simulator still reports each repeated label, except for 60 s after a start from an old or an empty disk.
 
 ## Make-before-break
 

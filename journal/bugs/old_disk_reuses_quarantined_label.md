@@ -1,5 +1,5 @@
 # old_disk_reuses_quarantined_label
-Status: open
+Status: fixed
 - **Found by:** exploration seed 15014039 at `01d135e8`. Later commits pass that seed only because their timing differs.
 - **Symptom:** "packets of r1/t24 reach the label 451232 of r3, which belongs to r1/t9". r3 had started from a disk snapshot, and r2's switch still had an entry of r2's previous process.
 - **Cause:** A boot's range starts at the stored end plus a random gap below 32,768. Two boots that read the same end differ only in that gap, and theirs started at 451219 and 451232.
@@ -21,7 +21,5 @@ Status: open
   | No label for one lease after a start | Every start would wait 30 s, since any disk may be old |
   | Neighbors report the labels that they send | The stale switch's router is dead, or has restarted too, as in this seed |
 
-- **Next attempt:** Only the switches still know the old labels. A forwarder could refuse a label that its switch had for another tunnel within the quarantine, and its router would then signal another label. That leaves a replaced host, whose switch is empty.
-  A second label that identifies the tunnel, which the tail-end's switch checks, would cover every case, at 4 bytes a packet.
-- **Avoidance:** Keep a router stopped for 60 s before it starts with an old or an empty disk.
-- **Test:** `Forwarding.RestartFromAnOldDiskStillReusesALabel` expects the violation.
+- **Fix:** A label can still repeat, but no longer selects a flow by itself. Each frame carries [its tunnel's tag](../forwarding.md#the-tag), and a switch drops a frame whose label and tag belong to different tunnels.
+- **Tests:** `Forwarding.LabelThatAnOldDiskReusesAcceptsNoFrameOfItsFormerTunnel`, and with real packets `test_a_stale_switch_that_sends_the_label_of_another_tunnel_reaches_no_host`.

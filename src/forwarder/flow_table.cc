@@ -22,6 +22,17 @@ void insert_keys(const auto& map, auto& keys) {
 
 }  // namespace
 
+openflow::MacAddress make_tunnel_tag(const TunnelName& tunnel) {
+  constexpr unsigned kLocalUnicastBits = 0b10;
+  openflow::MacAddress tag;
+  std::uint64_t id = make_metadata(tunnel);
+  for (std::uint8_t& byte : tag) {
+    byte = static_cast<std::uint8_t>(std::exchange(id, id >> 8U));
+  }
+  tag[0] = static_cast<std::uint8_t>((tag[0] & ~0b11U) | kLocalUnicastBits);
+  return tag;
+}
+
 FlowChange make_lease_flow(std::chrono::seconds duration) {
   return {.table = kLeaseTable,
           .priority = 1,
@@ -31,9 +42,10 @@ FlowChange make_lease_flow(std::chrono::seconds duration) {
 
 void FlowTable::set_entry(ForwardingEntry entry) {
   if (entry.in_label != 0) {
-    linger_ends_.erase(entry.in_label);
-    if (ForwardingEntry& old_entry = label_entries_[entry.in_label]; old_entry != entry) {
-      changed_labels_.insert(entry.in_label);
+    const LabelKey key{entry.in_label, make_tunnel_tag(entry.tunnel)};
+    linger_ends_.erase(key);
+    if (ForwardingEntry& old_entry = label_entries_[key]; old_entry != entry) {
+      changed_labels_.insert(key);
       old_entry = std::move(entry);
     }
   } else if (ForwardingEntry& old_entry = tunnel_entries_[entry.tunnel]; old_entry != entry) {
@@ -48,7 +60,7 @@ void FlowTable::set_entry(ForwardingEntry entry) {
 
 void FlowTable::remove_entry(const ForwardingEntry& entry, TimePoint now) {
   if (entry.in_label != 0) {
-    linger_ends_.try_emplace(entry.in_label, now + kEntryLingerTime);
+    linger_ends_.try_emplace({entry.in_label, make_tunnel_tag(entry.tunnel)}, now + kEntryLingerTime);
   } else if (const auto node = tunnel_entries_.extract(entry.tunnel)) {
     changed_tunnels_.insert(node.key());
     index_prefixes(node.mapped(), false);
@@ -56,7 +68,7 @@ void FlowTable::remove_entry(const ForwardingEntry& entry, TimePoint now) {
 }
 
 void FlowTable::replace_entries(std::vector<ForwardingEntry> entries, TimePoint now) {
-  for (const auto& [label, entry] : label_entries_) {
+  for (const auto& [key, entry] : label_entries_) {
     remove_entry(entry, now);
   }
   std::set<TunnelName> removed_tunnels;
@@ -117,8 +129,11 @@ std::vector<FlowChange> FlowTable::take_changes(const PortNumbers& ports, bool i
     const auto entry = entries.find(key);
     return entry == entries.end() ? std::nullopt : make_instructions(entry->second, ports);
   };
-  for (const Label label : std::exchange(changed_labels_, {})) {
-    changes.push_back({kLabelTable, 0, {.label = label}, find_instructions(label_entries_, label)});
+  for (const LabelKey& key : std::exchange(changed_labels_, {})) {
+    changes.push_back({kLabelTable,
+                       0,
+                       {.label = key.first, .source_mac = key.second},
+                       find_instructions(label_entries_, key)});
   }
   for (const TunnelName& tunnel : std::exchange(changed_tunnels_, {})) {
     changes.push_back(
@@ -156,8 +171,10 @@ std::optional<Instructions> FlowTable::make_instructions(const ForwardingEntry& 
       break;
     case ForwardingAction::kPush:
     case ForwardingAction::kSwap:
-      (entry.action == ForwardingAction::kPush ? instructions.pushed_label : instructions.swapped_label) =
-          entry.out_label;
+      instructions =
+          entry.action == ForwardingAction::kPush
+              ? Instructions{.source_mac = make_tunnel_tag(entry.tunnel), .pushed_label = entry.out_label}
+              : Instructions{.swapped_label = entry.out_label};
       const auto port = options_.ports_by_link.find(entry.out_link);
       instructions.out_port =
           find_port(ports, port == options_.ports_by_link.end() ? entry.out_link : port->second);

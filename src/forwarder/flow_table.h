@@ -1,9 +1,9 @@
 // A mirror of a router's forwarding table, and the flows that implement it. A packet passes these tables:
 //
 //   0 lease    goes on only while the lease lasts
-//   1 prefix   from the host port, selects the tunnel of the longest prefix; from any other port, goes to
-//   table 3 2 tunnel   pushes the tunnel's label, so a new path changes one flow, whatever the number of
-//   prefixes 3 label    swaps or pops
+//   1 prefix   selects the tunnel of the longest prefix, or from a link's port goes to table 3
+//   2 tunnel   writes the tunnel's tag and pushes its label, so a new path changes one flow for all prefixes
+//   3 label    swaps or pops, if the label and the tag are of the same tunnel
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -45,6 +45,8 @@ class FlowTable {
   [[nodiscard]] std::set<std::string> take_missing_ports() { return std::exchange(missing_ports_, {}); }
 
  private:
+  using LabelKey = std::pair<Label, openflow::MacAddress>;  // With the tunnel's tag.
+
   void index_prefixes(const ForwardingEntry& entry, bool is_present);
   std::optional<openflow::PortNumber> find_port(const PortNumbers& ports, const std::string& name);
   std::optional<openflow::Instructions> make_instructions(const ForwardingEntry& entry,
@@ -52,16 +54,21 @@ class FlowTable {
   [[nodiscard]] std::optional<openflow::Instructions> make_prefix_instructions(Ipv4Prefix prefix) const;
 
   BridgeOptions options_;
-  absl::btree_map<Label, ForwardingEntry> label_entries_;
-  absl::btree_map<Label, TimePoint> linger_ends_;
+  absl::btree_map<LabelKey, ForwardingEntry> label_entries_;
+  absl::btree_map<LabelKey, TimePoint> linger_ends_;
   std::map<TunnelName, ForwardingEntry> tunnel_entries_;
   std::map<Ipv4Prefix, std::set<TunnelName>> tunnels_by_prefix_;  // No set is empty.
 
-  std::set<Label> changed_labels_;
+  std::set<LabelKey> changed_labels_;
   std::set<TunnelName> changed_tunnels_;
   std::set<Ipv4Prefix> changed_prefixes_;
   std::set<std::string> missing_ports_;
 };
+
+// The source address of the frames of `tunnel`: locally administered, with 46 bits of the TunnelId. A router
+// that has lost its stored label range can assign a label that a stale switch still sends for another tunnel.
+// The tag makes its switch drop those frames.
+openflow::MacAddress make_tunnel_tag(const TunnelName& tunnel);
 
 // The flow that lets packets pass for `duration`, which is positive.
 openflow::FlowChange make_lease_flow(std::chrono::seconds duration);

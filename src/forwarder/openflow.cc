@@ -36,6 +36,7 @@ enum class FieldType : std::uint8_t {
   kInPort = 0,
   kMetadata = 2,
   kDestinationMac = 3,
+  kSourceMac = 4,
   kEtherType = 5,
   kIpv4Destination = 12,
   kMplsLabel = 34,
@@ -99,6 +100,10 @@ std::string encode_field(FieldType type, const std::string& value, const std::st
          encode_number<1>(value.size() + mask.size()) + value + mask;
 }
 
+std::string encode_mac_field(FieldType type, const MacAddress& address) {
+  return encode_field(type, std::string(address.begin(), address.end()));
+}
+
 std::string encode_match(const Match& match) {
   std::string fields;
   if (match.in_port) {
@@ -106,6 +111,9 @@ std::string encode_match(const Match& match) {
   }
   if (match.metadata) {
     fields += encode_field(FieldType::kMetadata, encode_number<8>(*match.metadata));
+  }
+  if (match.source_mac) {
+    fields += encode_mac_field(FieldType::kSourceMac, *match.source_mac);
   }
   if (match.destination) {
     fields += encode_field(FieldType::kEtherType, encode_number<2>(kIpv4EtherType));
@@ -126,9 +134,11 @@ std::string encode_actions(const Instructions& instructions) {
                           encode_field(FieldType::kMplsLabel, encode_number<4>(label)));
   };
   std::string actions;
+  if (const auto& mac = instructions.source_mac) {
+    actions += encode_element(ActionType::kSetField, encode_mac_field(FieldType::kSourceMac, *mac));
+  }
   if (const auto& mac = instructions.destination_mac) {
-    actions += encode_element(ActionType::kSetField, encode_field(FieldType::kDestinationMac,
-                                                                  std::string(mac->begin(), mac->end())));
+    actions += encode_element(ActionType::kSetField, encode_mac_field(FieldType::kDestinationMac, *mac));
   }
   if (instructions.pushed_label) {
     actions += encode_element(ActionType::kPushMpls, encode_number<2>(kMplsEtherType)) +

@@ -25,12 +25,14 @@ struct Match {
   std::optional<std::uint64_t> metadata;
   std::optional<Ipv4Prefix> destination;
   std::optional<Label> label;  // At the bottom of the stack.
+  std::optional<MacAddress> source_mac;
 
   bool operator==(const Match&) const = default;
 };
 
 // In the order of execution. A flow without any drops its packets.
 struct Instructions {
+  std::optional<MacAddress> source_mac;
   std::optional<MacAddress> destination_mac;
   std::optional<Label> pushed_label;
   std::optional<Label> swapped_label;

@@ -143,10 +143,23 @@ def test_a_new_tail_end_is_no_misdelivery(lab):
 
 
 @needs_switch
+def test_a_stale_switch_that_sends_the_label_of_another_tunnel_reaches_no_host(lab):
+    lab.add_tunnel("r0", "other", "r1", 100)
+    labels = {entry["tunnel"]: entry["out_label"] for entry in lab.fetch("r0", "forwarding")["entries"]}
+    wait_until(lambda: lab.run("lab", "ping", "other", "--count", 1, expected_status=None).returncode == 0)
+    flow, = re.findall(rf"(metadata=.*:{labels['video']}->mpls_label.*)", dump_flows(lab, 0, "table=2"))
+    stale_flow = flow.replace(f":{labels['video']}->mpls_label", f":{labels['other']}->mpls_label")
+    run_in_switch(lab, "r0", "ovs-ofctl", "-O", "OpenFlow14", "mod-flows", "bridge", f"table=2,{stale_flow}")
+    result = lab.run_json("lab", "ping", "video", "--count", 5, "--interval", "10ms", expected_status=1)
+    assert (result["sent"], result["received"], result["misdelivered"]) == (5, 0, 0)
+
+
+@needs_switch
 def test_delivered_frames_have_the_host_mac(lab, restart_process):
     label, = list_labels(lab, 2)
     restart_process("r2", "forward", suffix=["--host-mac", "02:00:00:00:00:2a"])
-    packet = f"in_port=link1,mpls,mpls_bos=1,mpls_label={label},mpls_ttl=9"
+    tag, = re.findall(r"dl_src=([\da-f:]+)", dump_flows(lab, 2, "table=3"))
+    packet = f"in_port=link1,dl_src={tag},mpls,mpls_bos=1,mpls_label={label},mpls_ttl=9"
     wait_until(lambda: "dst=02:00:00:00:00:2a" in run_in_switch(lab, "r2", "ovs-appctl", "ofproto/trace",
                                                                 "bridge", packet))
     assert lab.run_json("lab", "ping", "video", "--count", 5, "--interval", "10ms")["received"] == 5
@@ -168,7 +181,8 @@ def test_the_longest_prefix_selects_the_tunnel(lab):
     assert trace_packet("ip,nw_dst=192.0.2.7") == get_label("video")
 
     lab.add_tunnel("r1", "transit", "r3", 100, explicit_hops=[{"router": "r0"}])
-    host_label = f"in_port=edge,mpls,mpls_bos=1,mpls_label={list_labels(lab, 0)[0]}"
+    tag, = re.findall(r"dl_src=([\da-f:]+)", dump_flows(lab, 0, "table=3"))
+    host_label = f"in_port=edge,dl_src={tag},mpls,mpls_bos=1,mpls_label={list_labels(lab, 0)[0]}"
     output = run_in_switch(lab, "r0", "ovs-appctl", "ofproto/trace", "bridge", host_label)
     assert "Datapath actions: drop" in output
 

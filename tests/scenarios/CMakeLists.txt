@@ -1,6 +1,6 @@
 add_library(scenario_fixture STATIC scenario.cc)
 target_include_directories(scenario_fixture PUBLIC .)
-target_link_libraries(scenario_fixture PUBLIC testbed_exploration placement prediction wire GTest::gmock)
+target_link_libraries(scenario_fixture PUBLIC testbed_exploration forwarder placement prediction wire GTest::gmock)
 
 # Each directory is the program DIRECTORY_scenario_test. The target scenario_test builds all of them.
 add_custom_target(scenario_test)

@@ -86,6 +86,9 @@ void CheckedSimulator::apply_action(const WorkloadAction& action) {
     if (!disk.has_lost_writes()) {
       update_exemptions().record_synced_disk(start->router);
     }
+    if (switches_ && start->disk != DiskChoice::kKept) {
+      switches_->handle_replaced_disk(start->router);
+    }
   }
   process_item(verify::InjectedActions{.actions = {action}});
   simulator_.apply_action(action, [](const tl::expected<void, std::string>& result) {

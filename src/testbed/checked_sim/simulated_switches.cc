@@ -89,6 +89,10 @@ void SimulatedSwitches::handle_event(const std::string& router, const Forwarding
       });
 }
 
+void SimulatedSwitches::handle_replaced_disk(const std::string& router) {
+  switches_.at(router).unknown_quarantine_end = simulator_.get_time() + kLabelQuarantineTime;
+}
+
 // The changes of one slice share an acknowledgment.
 void SimulatedSwitches::acknowledge_version(const std::string& router, std::uint64_t boot_id,
                                             std::uint64_t version) {
@@ -123,6 +127,9 @@ void SimulatedSwitches::erase_entry(const std::string& router, const EntryKey& k
 }
 
 void SimulatedSwitches::check_owner(const RouterLabel& label) {
+  if (simulator_.get_time() < switches_.at(label.first).unknown_quarantine_end) {
+    return;
+  }
   const auto& entries = switches_.at(label.first).entries;
   const auto entry = entries.find({label.second, {}});
   for (auto [sender, last] = senders_.equal_range(label); entry != entries.end() && sender != last;
@@ -140,7 +147,8 @@ std::optional<std::vector<std::string>> SimulatedSwitches::follow_labels(const T
   for (RouterLabel position{tunnel.head_end, 0}; links.size() <= kMaxHopCount;) {
     const auto& entries = switches_.at(position.first).entries;
     const auto match = entries.find({position.second, links.empty() ? tunnel : TunnelName()});
-    if (match == entries.end() || match->second.action == ForwardingAction::kDrop) {
+    if (match == entries.end() || match->second.action == ForwardingAction::kDrop ||
+        match->second.tunnel != tunnel) {
       break;
     }
     if (match->second.action == ForwardingAction::kPop) {

@@ -1,6 +1,6 @@
 // A forwarder and a switch for each simulated router. A switch lags behind its router's table, and keeps its
-// entries while the router is dead or paused. After each change, no label may lead into the entry of another
-// tunnel.
+// entries while the router is dead or paused. It drops a packet whose label leads into the entry of another
+// tunnel, and reports that as a broken quarantine unless the router has just lost its stored label range.
 #pragma once
 
 #include <set>
@@ -23,6 +23,8 @@ class SimulatedSwitches {
                     ViolationHandler handle_violation);
 
   void handle_event(const std::string& router, const ForwardingEvent& event);
+  // `router` starts with an old or an empty disk.
+  void handle_replaced_disk(const std::string& router);
 
   // Returns the links over which a packet of `tunnel` reaches its pop entry now, or nullopt if it is dropped.
   [[nodiscard]] std::optional<std::vector<std::string>> follow_labels(const TunnelName& tunnel) const;
@@ -42,6 +44,7 @@ class SimulatedSwitches {
     std::optional<std::uint64_t> boot_id;  // Of the table that its forwarder has read.
     std::uint64_t version = 0;
     UnixTime lease_end;
+    UnixTime unknown_quarantine_end;  // Of the labels that the router's disk does not record.
     std::map<EntryKey, ForwardingEntry> entries;
     std::map<EntryKey, UnixTime> linger_ends;  // Of the entries that the table no longer has.
   };

@@ -1,5 +1,6 @@
 // The forwarding table, with a lagging switch at each router. The fixture checks that no label leads into
 // another tunnel, and that the labels of each up tunnel follow its path.
+#include "forwarder/flow_table.h"
 #include "scenario.h"
 
 namespace pomona {
@@ -37,6 +38,20 @@ class Forwarding : public Scenario {
     get_simulator().post_input(router, [&](Router& core) { table = core.get_forwarding_table(); });
     run_until_done(get_simulator(), [&] { return table.has_value(); });
     return table->entries;
+  }
+
+  // Returns the flow that the real forwarder makes of `entry`, which has no prefix.
+  static openflow::FlowChange make_flow(const ForwardingEntry& entry) {
+    FlowTable flows({.host_port = "host"});
+    flows.set_entry(entry);
+    return flows.take_changes({{"host", 1}, {entry.out_link, 2}}, /*includes_all=*/false).at(0);
+  }
+
+  // Whether a frame that `push` has sent matches the flow of `entry` at the next router.
+  static bool accepts_frames(const ForwardingEntry& entry, const ForwardingEntry& push) {
+    const openflow::Instructions frame = make_flow(push).instructions.value();
+    const openflow::Match match = make_flow(entry).match;
+    return match.label == frame.pushed_label && (!match.source_mac || match.source_mac == frame.source_mac);
   }
 
   // Returns once d has the pop entries of both the old and the new LSP of a/video.
@@ -261,12 +276,11 @@ TEST_F(Forwarding, RestartReusesNoLabel) {
   apply_action(StartRouterAction{"a"});
 }
 
-// An expected failure: see journal/bugs/old_disk_reuses_quarantined_label.md. Each boot of b reads the same
-// end of its range, so about one in eight assigns labels that the switch of the dead head-end still sends.
-TEST_F(Forwarding, RestartFromAnOldDiskStillReusesALabel) {
+// Each boot of b reads the same end of its range, so about one in eight assigns labels that the switch of the
+// dead head-end still sends.
+TEST_F(Forwarding, LabelThatAnOldDiskReusesAcceptsNoFrameOfItsFormerTunnel) {
   constexpr int kTunnelsPerHeadEnd = 2000;
   constexpr int kMaxRestartCount = 100;
-  const std::string violation_text = " of b, which belongs to ";
   start_network({{.name = "ab", .capacity_mbps = 10'000},
                  {.name = "bd", .capacity_mbps = 10'000},
                  {.name = "ad", .metric = 100}});
@@ -283,16 +297,27 @@ TEST_F(Forwarding, RestartFromAnOldDiskStillReusesALabel) {
   }
   ASSERT_THAT(get_network().get_violations(), IsEmpty());
 
-  for (int count = 0; count < kMaxRestartCount && get_network().get_violations().empty(); ++count) {
+  int reused_label_count = 0;
+  int misdelivering_label_count = 0;
+  for (int count = 0; count < kMaxRestartCount && reused_label_count == 0; ++count) {
+    std::map<Label, ForwardingEntry> stale_pushes;
+    for (const ForwardingEntry& entry : get_entries("a")) {
+      stale_pushes.emplace(entry.out_label, entry);
+    }
     apply_action(KillRouterAction{"a"});
     restart_router("b", DiskChoice::kSnapshot);
     run_for(5s);
+    for (const ForwardingEntry& pop : get_entries("b")) {
+      if (const auto push = stale_pushes.find(pop.in_label); push != stale_pushes.end()) {
+        ++reused_label_count;
+        misdelivering_label_count += accepts_frames(pop, push->second) ? 1 : 0;
+      }
+    }
     apply_action(StartRouterAction{"a"});
     run_for(5s);
   }
-  EXPECT_THAT(get_network().get_violations(),
-              testing::Contains(testing::Field(&Violation::message, testing::HasSubstr(violation_text))));
-  allow_violations(violation_text);
+  EXPECT_GT(reused_label_count, 0);
+  EXPECT_EQ(misdelivering_label_count, 0);
 }
 
 TEST_F(Forwarding, AcknowledgmentOfAnotherBootOrAFutureVersionIsRefused) {

@@ -31,10 +31,13 @@ TEST_F(FlowTableTest, NewPathChangesOneFlow) {
   table.set_entry(make_push("t", 16));
   EXPECT_EQ(take_changes().size(), 2);
   table.set_entry(make_push("t", 17));
-  EXPECT_THAT(take_changes(), ElementsAre(FlowChange{kTunnelTable,
-                                                     0,
-                                                     {.metadata = get_metadata("t")},
-                                                     Instructions{.pushed_label = 17, .out_port = 2}}));
+  EXPECT_THAT(
+      take_changes(),
+      ElementsAre(FlowChange{
+          kTunnelTable,
+          0,
+          {.metadata = get_metadata("t")},
+          Instructions{.source_mac = make_tunnel_tag({"a", "t"}), .pushed_label = 17, .out_port = 2}}));
 }
 
 TEST_F(FlowTableTest, RemovedLabelLingers) {
@@ -44,7 +47,18 @@ TEST_F(FlowTableTest, RemovedLabelLingers) {
   table.expire_entries(now + kEntryLingerTime - 1us);
   EXPECT_THAT(take_changes(), IsEmpty());
   table.expire_entries(now + kEntryLingerTime);
-  EXPECT_THAT(take_changes(), ElementsAre(FlowChange{kLabelTable, 0, {.label = 20}, std::nullopt}));
+  EXPECT_THAT(take_changes(),
+              ElementsAre(FlowChange{
+                  kLabelTable, 0, {.label = 20, .source_mac = make_tunnel_tag(swap.tunnel)}, std::nullopt}));
+}
+
+TEST_F(FlowTableTest, ReassignedLabelHasAFlowForEachTunnelUntilTheOldOneExpires) {
+  table.set_entry(swap);
+  const openflow::Match old_match = take_changes().at(0).match;
+  table.replace_entries({{ForwardingAction::kPop, {"b", "other"}, {}, swap.in_label}}, now);
+  EXPECT_NE(take_changes().at(0).match, old_match);
+  table.expire_entries(now + kEntryLingerTime);
+  EXPECT_THAT(take_changes(), ElementsAre(FlowChange{kLabelTable, 0, old_match, std::nullopt}));
 }
 
 TEST_F(FlowTableTest, ReplacementChangesOnlyWhatDiffers) {
