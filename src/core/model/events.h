@@ -26,7 +26,7 @@ constexpr auto get_enum_names(TunnelState /*tag*/) {
   return std::to_array<std::string_view>({"up", "down", "deleted"});
 }
 
-// The reported state, path, bandwidth or revision of a saved tunnel of this head-end changed.
+// The reported state, paths, bandwidth or revision of a saved tunnel of this head-end changed.
 struct TunnelEvent {
   std::string name;
   TunnelState state = TunnelState::kDown;
@@ -37,6 +37,7 @@ struct TunnelEvent {
   std::vector<std::string> path;
   SetupTrace setup;
   std::optional<TunnelName> preemptor;  // If the tunnel is down by preemption.
+  std::vector<std::string> standby_path;
 };
 
 // The bandwidth that an own link direction reserves for `tunnel` changed, or `tunnel` began or gave up a

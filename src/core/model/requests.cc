@@ -56,6 +56,11 @@ TunnelSpec apply_patch(TunnelSpec spec, const TunnelPatch& patch) {
   replace_if_given(spec.constraints.exclude_srlgs, patch.exclude_srlgs);
   replace_if_given(spec.constraints.explicit_hops, patch.explicit_hops);
   replace_if_given(spec.constraints.diverse_from, patch.diverse_from);
+  if (spec.constraints.diverse_from.empty()) {
+    spec.constraints.diversity = Diversity::kLink;
+  }
+  replace_if_given(spec.constraints.diversity, patch.diversity);
+  replace_if_given(spec.protection, patch.protection);
   replace_if_given(spec.description, patch.description);
   replace_if_given(spec.prefixes, patch.prefixes);
   replace_if_given(spec.customer, patch.customer);
@@ -82,6 +87,9 @@ std::optional<std::string> find_spec_error(std::string_view head_end, std::strin
   }
   if (!name.empty() && constraints.diverse_from == name) {
     return fmt::format("diverse_from \"{:.80}\" is the tunnel itself", name);
+  }
+  if (constraints.diversity == Diversity::kNode && constraints.diverse_from.empty()) {
+    return "diversity \"node\" requires diverse_from";
   }
   constexpr Duration kMaxDelayBound = std::chrono::hours(1);
   for (const ErrorMessage& error : {

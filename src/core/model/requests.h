@@ -18,6 +18,25 @@ struct ExplicitHop {
   bool operator==(const ExplicitHop&) const = default;
 };
 
+// What the paths of two tunnels do not share.
+enum class Diversity : std::uint8_t {
+  kLink,  // Links and SRLGs.
+  kNode,  // Also transit routers.
+};
+
+constexpr auto get_enum_names(Diversity /*tag*/) {
+  return std::to_array<std::string_view>({"link", "node"});
+}
+
+enum class Protection : std::uint8_t {
+  kNone,
+  kStandby,  // A second reserved path shares no link, SRLG or transit router with the active one.
+};
+
+constexpr auto get_enum_names(Protection /*tag*/) {
+  return std::to_array<std::string_view>({"none", "standby"});
+}
+
 struct Constraints {
   std::optional<Duration> max_delay;
   std::optional<std::uint32_t> max_hops;
@@ -26,6 +45,7 @@ struct Constraints {
   std::vector<std::string> exclude_srlgs;
   std::vector<ExplicitHop> explicit_hops;  // Routers to visit in order. The tail-end is a final loose hop.
   std::string diverse_from;                // A tunnel of the same head-end, or empty.
+  Diversity diversity = Diversity::kLink;  // The least diversity from that tunnel.
 
   bool operator==(const Constraints&) const = default;
 };
@@ -38,6 +58,7 @@ struct TunnelSpec {
   std::string description;
   std::vector<std::string> prefixes;  // The IPv4 destinations that the head-end sends into the tunnel.
   std::string customer;
+  Protection protection = Protection::kNone;
 
   bool operator==(const TunnelSpec&) const = default;
 };
@@ -57,6 +78,8 @@ struct TunnelPatch {
   std::optional<std::string> description;
   std::optional<std::vector<std::string>> prefixes;
   std::optional<std::string> customer;
+  std::optional<Diversity> diversity;  // By default it returns to kLink if diverse_from is removed.
+  std::optional<Protection> protection;
 };
 
 inline constexpr std::size_t kMaxDescriptionBytes = 1024;

@@ -20,6 +20,7 @@ enum class SetupKind : std::uint8_t {
   kReturnMove,   // To the path that a backup lists.
   kCongestionMove,
   kReoptimization,
+  kStandbyBuild,  // A protected tunnel is up, and has no standby path.
 };
 
 enum class PathAdmission : std::uint8_t {
@@ -97,9 +98,10 @@ inline constexpr auto kSetupPolicies = [] {
       {Class::kMove, Cause::kRequest, kSuggestion, false, kNoDrains, kKeepPath},
       {Class::kMove, Cause::kCongestion, kUncongested, false, kNoDrains, kKeepPath},
       {Class::kMove, Cause::kReoptimization, kUncongested, false, kNoDrains, kKeepPath, kNoDetour, kAtOnce},
+      {Class::kMove, Cause::kStandby, kUnreserved, false, kNoDrains, kKeepPath},
   });
 }();
-static_assert(kSetupPolicies.size() == static_cast<std::size_t>(SetupKind::kReoptimization) + 1);
+static_assert(kSetupPolicies.size() == static_cast<std::size_t>(SetupKind::kStandbyBuild) + 1);
 
 constexpr const SetupPolicy& get_setup_policy(SetupKind kind) {
   return kSetupPolicies[static_cast<std::size_t>(kind)];

@@ -29,12 +29,15 @@ enum class ChangeCause : std::uint8_t {
   kConstraintViolation,
   kUnconfirmed,  // The evidence for the path has expired or returned, or the path was replaced for lack of
                  // it.
+  kStandby,      // The standby path was reserved, lost or moved.
+  kSwitchover,   // The standby path became active without a failure: on request, or for a preemption.
 };
 
 constexpr auto get_enum_names(ChangeCause /*tag*/) {
   return std::to_array<std::string_view>({"request", "start", "link_failure", "preemption", "restoration",
                                           "congestion", "drain", "capacity_change", "reoptimization",
-                                          "diversity", "constraint_violation", "unconfirmed"});
+                                          "diversity", "constraint_violation", "unconfirmed", "standby",
+                                          "switchover"});
 }
 
 struct HistoryEntry {
@@ -55,7 +58,12 @@ struct TunnelView {
   Duration path_delay{};
   UnixTime path_changed;  // The last change of `path`, including its loss.
   std::optional<Reason> reason;
-  std::vector<HistoryEntry> history;  // Oldest first and bounded. Lists leave it empty.
+  std::vector<HistoryEntry> history;      // Oldest first and bounded. Lists leave it empty.
+  std::vector<std::string> standby_path;  // Empty unless it could take over at once.
+  Duration standby_delay{};
+  std::optional<Reason> standby_reason;  // Why a protected tunnel that is up has no standby path.
+  // From the tunnel in diverse_from, while both are up.
+  std::optional<Diversity> achieved_diversity;
 };
 
 struct ReservationView {
@@ -161,6 +169,7 @@ struct StatusView {
   std::size_t reachable_router_count = 0;
   std::size_t up_tunnel_count = 0;
   std::size_t down_tunnel_count = 0;
+  std::size_t missing_standby_count = 0;  // The protected tunnels without a standby path, up or down.
   std::optional<std::uint64_t> max_tunnels;
   bool has_unadvertised_changes = false;  // An own record waits for its pacing timer.
   bool has_pending_work = false;          // A request, a setup or a scheduled move is unfinished.

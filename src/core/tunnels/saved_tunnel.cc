@@ -23,6 +23,8 @@ std::string encode_saved_tunnel(const TunnelSpec& spec, const std::string& previ
   saved.set_description(spec.description);
   saved.set_customer(spec.customer);
   saved.set_diverse_from(constraints.diverse_from);
+  saved.set_requires_node_diversity(constraints.diversity == Diversity::kNode);
+  saved.set_has_standby_protection(spec.protection == Protection::kStandby);
   if (constraints.max_delay) {
     saved.set_max_delay_us(static_cast<std::uint64_t>(constraints.max_delay->count()));
   }
@@ -62,6 +64,8 @@ std::optional<TunnelSpec> decode_saved_tunnel(const std::string& bytes) {
                   .description = saved.description(),
                   .prefixes = copy_names(saved.prefixes()),
                   .customer = saved.customer()};
+  spec.constraints.diversity = saved.requires_node_diversity() ? Diversity::kNode : Diversity::kLink;
+  spec.protection = saved.has_standby_protection() ? Protection::kStandby : Protection::kNone;
   if (saved.has_max_delay_us()) {
     spec.constraints.max_delay = Duration(saved.max_delay_us());
   }
