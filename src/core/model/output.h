@@ -33,6 +33,9 @@ struct Output {
   std::vector<LinkFrame> link_frames;
   std::vector<LinkFrame> link_datagrams;  // Keepalives, which need not wake the peer. Any may be lost.
   std::vector<LinkId> link_closes;
+  // The neighbor on each is about to restart, so the host derives keys from the connection that outlast it.
+  std::vector<LinkId> restarting_links;
+  std::vector<LinkFrame> restart_datagrams;  // These use such keys. Any may be lost.
   std::vector<SessionFrame> session_frames;
   std::vector<SessionId> session_closes;
   std::vector<StorageWrite> storage_writes;
