@@ -116,16 +116,20 @@ std::uint64_t LedgerQueries::compute_edge_digest(EdgeIndex edge) const {
   return XXH3_64bits(values.data(), std::span(values).size_bytes());
 }
 
+std::uint64_t LedgerQueries::compute_live_links_digest() const {
+  std::uint64_t digest = 0;
+  for (const LinkLedger& ledger : ledger_.get_links()) {
+    digest += is_adjacency_up_(ledger.get_id()) ? to_integer(ledger.get_id()) : 0;
+  }
+  return digest;
+}
+
 void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
   wire::DatagramPayload payload;
   wire::LedgerReply& reply = *payload.mutable_ledger_reply();
   reply.set_owner(to_integer(own_id_));
   reply.set_query_time_us(query.time_us());
-  // A link that is up counts before its records do.
-  std::uint64_t links_digest = 0;
-  for (const LinkLedger& ledger : ledger_.get_links()) {
-    links_digest += is_adjacency_up_(ledger.get_id()) ? to_integer(ledger.get_id()) : 0;
-  }
+  const std::uint64_t links_digest = compute_live_links_digest();
   for (const EdgeIndex edge : graph_.get_node(graph_.find_node(own_id_)).out_edges) {
     const LinkId id = graph_.get_details(edge).link;
     const LinkLedger* ledger = ledger_.find_link(id);

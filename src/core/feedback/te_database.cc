@@ -37,7 +37,9 @@ TeDatabase::TeDatabase(Context& context, const RouterSettings& settings, const G
       bandwidth_(graph),
       finder_(graph, own_id_, &context.budget),
       srlg_index_(graph),
-      ledger_queries_(context, own_id_, graph, ledger, std::bind_front(&TeDatabase::send_datagram, this)) {
+      ledger_queries_(context, own_id_, graph, ledger, std::bind_front(&TeDatabase::send_datagram, this)),
+      topology_poll_(context, own_id_, graph, datagrams, std::bind_front(&TeDatabase::send_datagram, this),
+                     [this] { return ledger_queries_.compute_live_links_digest(); }) {
   datagrams.add_handler(wire::DatagramPayload::kLedgerQuery, [this](const auto& payload, auto&& /*bytes*/) {
     ledger_queries_.handle_query(payload.ledger_query());
   });

@@ -6,6 +6,7 @@
 
 #include "core/feedback/failure_diagnosis.h"
 #include "core/feedback/ledger_queries.h"
+#include "core/feedback/topology_poll.h"
 #include "core/ledger/ledger.h"
 #include "core/paths/path_finder.h"
 #include "core/signaling/messages.h"
@@ -33,6 +34,7 @@ class TeDatabase {
   [[nodiscard]] SrlgIndex& get_srlg_index() { return srlg_index_; }
   [[nodiscard]] LedgerQueries& get_ledger_queries() { return ledger_queries_; }
   [[nodiscard]] const LedgerQueries& get_ledger_queries() const { return ledger_queries_; }
+  [[nodiscard]] TopologyPoll& get_topology_poll() { return topology_poll_; }
   // Brings the own links and the avoided marks up to date, so call it for each search.
   [[nodiscard]] const BandwidthView& get_bandwidth();
 
@@ -60,7 +62,9 @@ class TeDatabase {
   void record_samples(std::span<const EdgeIndex> edges, const BandwidthSamples& samples);
   // Returns whether `free_mbps` is more than this router had assumed.
   bool record_report(RouterId owner, LinkId link, Mbps free_mbps);
-  [[nodiscard]] std::uint64_t get_ledger_reply_count() const { return ledger_reply_count_; }
+  [[nodiscard]] std::uint64_t get_ledger_reply_count() const {
+    return ledger_reply_count_ + topology_poll_.get_result_count();
+  }
   // Learns from a PathErr for the own path `edges`. Returns the edge that it names, or kNoEdge if that is
   // unknown.
   EdgeIndex record_path_error(EdgeList edges, const PathErrMessage& error);
@@ -125,6 +129,7 @@ class TeDatabase {
   PathFinder finder_;
   SrlgIndex srlg_index_;
   LedgerQueries ledger_queries_;
+  TopologyPoll topology_poll_;
   std::uint64_t ledger_reply_count_ = 0;
 
   // The edges whose bandwidth is the ledger's, as of these versions of the graph's structure and of the

@@ -57,6 +57,10 @@ void Router::Modules::add_tasks() {
                       .trigger = TaskTrigger::kChange,
                       .get_deadline = [this] { return head_end.get_next_deadline(); },
                       .run = [this] { run_head_end(); }});
+  scheduler.add_task({.work_class = WorkClass::kRequest,
+                      .is_deferrable = true,
+                      .get_deadline = [this] { return ted.get_topology_poll().get_next_deadline(); },
+                      .run = [this] { ted.get_topology_poll().start_poll(); }});
   scheduler.add_task({.work_class = WorkClass::kMove,
                       .trigger = TaskTrigger::kChange,
                       .get_deadline = [this] { return congestion.get_next_deadline(); },

@@ -8,8 +8,15 @@
 namespace pomona {
 namespace {
 
-// A larger side is asked only once the obstacles are confirmed, since their replies often reveal a path.
+// A larger side is polled. If that fails, it is asked only once the obstacles are confirmed, since their
+// replies often reveal a path.
 constexpr std::size_t kMaxEarlySideQueries = 32;
+
+bool has_unknown_drains(const TeDatabase& ted, EdgeIndex edge, TimePoint since) {
+  const LedgerReport* report =
+      edge == kPolledEdges ? nullptr : ted.get_ledger_queries().find_report(edge, since);
+  return report != nullptr && report->topology_digest == kUnknownDrainsDigest;
+}
 
 // With `accepts_unknown_drains`, a router that may be drained confirms its links like any other.
 std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
@@ -60,12 +67,14 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
       edges.push_back(reverse);
     }
   }
-  if (is_refusal) {
+  if (TopologyPoll& poll = ted.get_topology_poll(); is_refusal && !poll.is_confirmed(start_time)) {
     // These confirm that no link was up at `start_time` that the TED lacks, so each setup needs them only
     // once.
     std::vector<EdgeIndex> side_edges = list_side_edges(view, query);
     std::erase_if(side_edges, [&](EdgeIndex edge) { return has_confirmed_topology(edge, start_time); });
-    if (edges.empty() || side_edges.size() <= kMaxEarlySideQueries) {
+    if (side_edges.size() > kMaxEarlySideQueries && poll.can_replace_queries(side_edges.size())) {
+      edges.push_back(kPolledEdges);
+    } else if (edges.empty() || side_edges.size() <= kMaxEarlySideQueries) {
       edges.insert(edges.end(), side_edges.begin(), side_edges.end());
     }
   }
@@ -78,14 +87,11 @@ std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQue
                                                   LedgerQueryReason query_reason, const Setup& setup) {
   const TimePoint since = setup.round.confirmation_start;
   std::vector<EdgeIndex> edges = check_obstacles(ted, query, query_reason, since, setup.started, false);
-  const auto has_unknown_drains = [&](EdgeIndex edge) {
-    const LedgerReport* report = ted.get_ledger_queries().find_report(edge, since);
-    return report != nullptr && report->topology_digest == kUnknownDrainsDigest;
-  };
+  const auto may_be_drained = [&](EdgeIndex edge) { return has_unknown_drains(ted, edge, since); };
   // Unknown drains do not matter to a query that has no path even without drains.
   PathQuery undrained = query;
   undrained.allows_drained = true;
-  if (std::ranges::any_of(edges, has_unknown_drains) &&
+  if (std::ranges::any_of(edges, may_be_drained) &&
       !ted.get_finder().find_path(ted.get_bandwidth(), undrained)) {
     return check_obstacles(ted, undrained, query_reason, since, setup.started, true);
   }
@@ -108,6 +114,10 @@ bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex
   const TimePoint since = setup.round.confirmation_start;
   setup.unconfirmed_edges = std::move(edges);
   for (const EdgeIndex edge : setup.unconfirmed_edges) {
+    if (edge == kPolledEdges) {
+      ted.get_topology_poll().request_poll(setup.started);
+      continue;
+    }
     // A restoration asks again at once if later feedback contradicts a report.
     const bool is_repeated = setup.is_restoration() && queries.find_report(edge, since) != nullptr;
     queries.request_report(edge, is_repeated ? now : since);
@@ -115,12 +125,14 @@ bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex
   return !setup.unconfirmed_edges.empty();
 }
 
-bool is_awaiting_reports(const TeDatabase& ted, const Setup& setup) {
+bool is_awaiting_reports(TeDatabase& ted, const Setup& setup) {
   const auto* state = std::get_if<setup_state::AwaitingLedgerReports>(&setup.state);
   // Once a link has failed or returned, the obstacles may be other edges.
   return state != nullptr && ted.get_last_link_change_time() <= state->query_time &&
          std::ranges::any_of(setup.unconfirmed_edges, [&](EdgeIndex edge) {
-           return ted.get_ledger_queries().is_awaiting_report(edge, state->query_time);
+           return edge == kPolledEdges
+                      ? ted.get_topology_poll().is_awaiting_result(setup.started, state->query_time)
+                      : ted.get_ledger_queries().is_awaiting_report(edge, state->query_time);
          });
 }
 
@@ -128,8 +140,7 @@ CommandError make_confirmation_error(const TeDatabase& ted, std::span<const Edge
                                      TimePoint since) {
   const Graph& graph = ted.get_graph();
   for (const EdgeIndex edge : edges) {
-    if (const LedgerReport* report = ted.get_ledger_queries().find_report(edge, since);
-        report != nullptr && report->topology_digest == kUnknownDrainsDigest) {
+    if (has_unknown_drains(ted, edge, since)) {
       return CommandError{
           ErrorCode::kNotReady,
           fmt::format("the path needs router {}, which has no copy of its request log and may be drained",
@@ -137,8 +148,13 @@ CommandError make_confirmation_error(const TeDatabase& ted, std::span<const Edge
     }
   }
   // The oldest unanswered query is the likeliest cause: the reply to a recent one may be in transit.
-  const EdgeIndex named_edge = std::ranges::min(
-      edges, {}, [&](EdgeIndex edge) { return ted.get_ledger_queries().get_unanswered_since(edge); });
+  const EdgeIndex named_edge = std::ranges::min(edges, {}, [&](EdgeIndex edge) {
+    return edge == kPolledEdges ? kNever : ted.get_ledger_queries().get_unanswered_since(edge);
+  });
+  if (named_edge == kPolledEdges) {
+    return {ErrorCode::kTimeout,
+            "request timed out: no path is known, but not all routers have confirmed which links are up"};
+  }
   return CommandError{
       ErrorCode::kTimeout,
       fmt::format("request timed out: no path is known, but router {}, the owner of {}, has not confirmed "

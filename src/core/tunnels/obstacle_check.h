@@ -17,6 +17,9 @@ enum class LedgerQueryReason : std::uint8_t {
   kRefusal,      // Whatever could give the request a path counts.
 };
 
+// In a list of unconfirmed edges: the live links of all routers, which a TopologyPoll confirms.
+inline constexpr EdgeIndex kPolledEdges = kNoEdge;
+
 // Returns the edges whose owners have not confirmed, in the present round of `setup`, that `query` has no
 // path.
 std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQuery& query,
@@ -29,7 +32,7 @@ std::vector<EdgeIndex> list_unconfirmed_free_bandwidth(TeDatabase& ted, std::spa
 // Sets setup.unconfirmed_edges to `edges`, and queries their owners. Returns whether there are any.
 bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex> edges, TimePoint now);
 // Whether `setup` is in the state AwaitingLedgerReports, and a report has neither arrived nor is overdue.
-bool is_awaiting_reports(const TeDatabase& ted, const Setup& setup);
+bool is_awaiting_reports(TeDatabase& ted, const Setup& setup);
 // Whether `setup` waits for its reports beyond kConfirmationTimeout.
 inline bool needs_every_report(const Setup& setup, LedgerQueryReason query_reason) {
   return query_reason == LedgerQueryReason::kRefusal &&

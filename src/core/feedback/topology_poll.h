@@ -1,0 +1,96 @@
+// Confirms that no link is up that the database lacks, with two messages for each router of the network.
+//
+// A head-end asks the coordinator, which is the reachable router with the least ID. That sends one query down
+// a spanning tree, and the replies add up the digests of each router's live links. All head-ends that have
+// asked share the poll. See journal/topology-poll.md.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/database/graph.h"
+#include "core/model/context.h"
+
+namespace pomona {
+
+class DatagramForwarder;
+
+namespace wire {
+class DatagramPayload;
+class PollQuery;
+}  // namespace wire
+
+class TopologyPoll {
+ public:
+  using Sender = std::function<void(RouterId, const wire::DatagramPayload&)>;
+
+  // `get_live_links_digest` returns the sum of the IDs of the own links that are up.
+  TopologyPoll(Context& context, RouterId own_id, const Graph& graph, DatagramForwarder& datagrams,
+               Sender sender, std::function<std::uint64_t()> get_live_links_digest);
+
+  // Whether a poll that was requested at `since` or later agrees with the present database.
+  [[nodiscard]] bool is_confirmed(TimePoint since);
+  // False if a poll would cost or take more than queries to `router_count` routers, or polls keep failing.
+  [[nodiscard]] bool can_replace_queries(std::size_t router_count);
+  // Asks the coordinator, unless a recent request has left at `since` or later.
+  void request_poll(TimePoint since);
+  // Whether a poll that was requested at `request_time` has neither confirmed `since` nor is overdue.
+  [[nodiscard]] bool is_awaiting_result(TimePoint since, TimePoint request_time);
+  [[nodiscard]] std::uint64_t get_result_count() const { return result_count_; }
+
+  // The coordinator's next poll.
+  [[nodiscard]] TimePoint get_next_deadline() const { return requests_.empty() ? kNever : next_poll_time_; }
+  void start_poll();
+
+ private:
+  // The routers that this one reaches, as the database shows them.
+  struct Partition {
+    GraphVersions versions;
+    RouterId coordinator{};
+    std::size_t router_count = 0;
+    Duration max_delay{};  // From this router.
+    std::uint64_t digest = 0;
+    std::vector<EdgeIndex> tree_edges;  // By node: the last edge of its path of least delay.
+  };
+
+  // The time of each head-end's latest request, on its own clock.
+  using Requests = std::map<RouterId, std::uint64_t>;
+
+  // A poll that awaits the replies of this router's children.
+  struct PendingPoll {
+    TimePoint start_time;
+    LinkId parent_link = kNoLink;  // kNoLink at the coordinator, which has `requests` instead.
+    Requests requests;
+    std::size_t pending_reply_count = 0;
+    std::uint64_t digest = 0;
+  };
+
+  [[nodiscard]] const Partition& get_partition();
+  void handle_query(const wire::PollQuery& query, Requests requests = {});
+  void handle_reply(std::uint64_t poll_id, std::uint64_t digest);
+  void handle_result(TimePoint request_time, std::uint64_t digest);
+
+  Context& context_;
+  const RouterId own_id_;
+  const Graph& graph_;
+  DatagramForwarder& datagrams_;
+  Sender sender_;
+  std::function<std::uint64_t()> get_live_links_digest_;
+  std::optional<Partition> partition_;
+  std::map<std::uint64_t, PendingPoll> pending_polls_;
+
+  // As a head-end.
+  TimePoint request_time_ = TimePoint::min();
+  TimePoint unconfirmed_since_ = kNever;  // The first request after the last result that agreed.
+  TimePoint result_request_time_ = TimePoint::min();
+  std::uint64_t result_digest_ = 0;
+  std::uint64_t result_count_ = 0;
+
+  // As the coordinator.
+  Requests requests_;
+  TimePoint next_poll_time_ = TimePoint::min();
+};
+
+}  // namespace pomona
