@@ -28,16 +28,21 @@ struct Branch {
   std::optional<Path> first_path;                       // That of the parent branch, if it still applies.
 };
 
-void append_risks(Risks& risks, std::span<const LinkId> links, std::span<const GroupId> srlgs) {
+void append_risks(Risks& risks, std::span<const LinkId> links, std::span<const GroupId> srlgs,
+                  std::span<const NodeIndex> routers = {}) {
+  risks.routers.insert(risks.routers.end(), routers.begin(), routers.end());
   risks.links.insert(risks.links.end(), links.begin(), links.end());
   risks.srlgs.insert(risks.srlgs.end(), srlgs.begin(), srlgs.end());
 }
 
-// Returns the first SRLG of `risks` that `other` has too, or else the first such link.
+// Returns the first SRLG of `risks` that `other` has too, or else the first such router or link.
 std::optional<Risks> find_shared_risk(const Risks& risks, const RiskSet& other) {
   const auto is_shared = [&](auto risk) { return other.contains(risk); };
   if (const auto srlg = std::ranges::find_if(risks.srlgs, is_shared); srlg != risks.srlgs.end()) {
     return Risks{.srlgs = {*srlg}};
+  }
+  if (const auto router = std::ranges::find_if(risks.routers, is_shared); router != risks.routers.end()) {
+    return Risks{.routers = {*router}};
   }
   const auto link = std::ranges::find_if(risks.links, is_shared);
   return link == risks.links.end() ? std::nullopt : std::optional(Risks{.links = {*link}});
@@ -64,12 +69,14 @@ class DiverseSetSearch {
  public:
   DiverseSetSearch(PathFinder& finder, const BandwidthView& view,
                    std::span<const std::span<const EdgeIndex>> present_paths,
-                   const std::function<PartnerQuery(std::size_t)>& make_query)
+                   const std::function<PartnerQuery(std::size_t)>& make_query,
+                   std::span<const Diversity> diversities)
       : finder_(finder),
         view_(view),
         graph_(view.get_graph()),
         present_paths_(present_paths),
-        make_query_(make_query) {}
+        make_query_(make_query),
+        diversities_(diversities) {}
 
   std::optional<DiverseSet> find_set(const PathQuery& first) {
     // A link that several partners use takes several moves.
@@ -102,19 +109,26 @@ class DiverseSetSearch {
   [[nodiscard]] std::uint64_t get_remaining_effort() const {
     return effort_limit_ - std::min(effort_limit_, finder_.get_effort());
   }
+  [[nodiscard]] Diversity get_diversity(std::size_t index) const {
+    return diversities_.empty() ? Diversity::kLink : diversities_[index];
+  }
+
   void charge_effort(std::uint64_t effort) { effort_limit_ -= std::min(get_remaining_effort(), effort); }
 
   std::optional<Path> find_path(std::size_t index, PathQuery query, const RiskSet* discouraged) {
     Risks avoided;
     std::vector<EdgeIndex> excluded_edges(query.excluded_edges.begin(), query.excluded_edges.end());
-    append_risks(avoided, query.diverse_links, query.diverse_srlgs);
+    append_risks(avoided, query.diverse_links, query.diverse_srlgs, query.diverse_routers);
     if (const auto entry = branch_.exclusions.find(index); entry != branch_.exclusions.end()) {
-      append_risks(avoided, entry->second.risks.links, entry->second.risks.srlgs);
+      append_risks(avoided, entry->second.risks.links, entry->second.risks.srlgs,
+                   entry->second.risks.routers);
       std::ranges::copy(entry->second.edges, std::back_inserter(excluded_edges));
     }
     query.excluded_edges = excluded_edges;
     query.diverse_links = avoided.links;
     query.diverse_srlgs = avoided.srlgs;
+    query.diverse_routers = avoided.routers;
+    query.preferably_diverse_routers = {};  // They would hide the paths that share the least.
     // Copying and hashing the risks counts too.
     charge_effort(2 * kEdgeEffort * (avoided.links.size() + avoided.srlgs.size()));
     return finder_.find_path(view_, query, discouraged, get_remaining_effort());
@@ -124,13 +138,18 @@ class DiverseSetSearch {
   bool place_partners(std::span<const EdgeIndex> first_path) {
     new_paths_.clear();
     edge_uses_.clear();
-    const Risks first_risks = collect_risks(graph_, first_path);
-    const RiskSet first_set(first_risks.links, first_risks.srlgs);
-    const auto is_shared = [&](EdgeIndex edge) { return first_set.covers_edge(graph_, edge); };
+    // By Diversity.
+    const std::array first_risks{collect_risks(graph_, first_path),
+                                 collect_risks(graph_, first_path, Diversity::kNode)};
+    const std::array first_sets{RiskSet(first_risks.front()), RiskSet(first_risks.back())};
     for (std::size_t index = 0; index < present_paths_.size(); ++index) {
       charge_effort(present_paths_[index].size());
+      const auto level = static_cast<std::size_t>(get_diversity(index));
+      const auto is_shared = [&](EdgeIndex edge) {
+        return first_sets[level].covers_edge(graph_, edge, graph_.get_edge(present_paths_[index].back()).to);
+      };
       if ((present_paths_[index].empty() || std::ranges::any_of(present_paths_[index], is_shared)) &&
-          !place_partner(index, first_risks)) {
+          !place_partner(index, first_risks[level])) {
         return false;
       }
     }
@@ -154,17 +173,17 @@ class DiverseSetSearch {
     }
     const std::vector<EdgeIndex> full_edges = list_full_edges(partner.query);
     append_risks(discouraged, collect_risks(graph_, full_edges).links, {});
-    const RiskSet discouraged_set(discouraged.links, discouraged.srlgs);
+    const RiskSet discouraged_set(discouraged);
     std::optional<Path> path = find_path(index, partner.query, &discouraged_set);
     if (!path) {
       // The partner can only stay. With no other partner to move, the caller has tried that.
       if (present_paths_.size() > 1 && !present_paths_[index].empty()) {
-        add_branches({}, kFirstIndex, {.risks = collect_risks(graph_, present_paths_[index])});
+        add_branches({}, kFirstIndex,
+                     {.risks = collect_risks(graph_, present_paths_[index], get_diversity(index))});
       }
       return false;
     }
-    const Risks risks = collect_risks(graph_, path->edges);
-    const RiskSet risk_set(risks.links, risks.srlgs);
+    const RiskSet risk_set(collect_risks(graph_, path->edges, Diversity::kNode));
     for (const auto& [other, other_risks] : obstacles) {
       if (const std::optional<Risks> risk = find_shared_risk(other_risks, risk_set)) {
         add_branches({other}, index, {.risks = *risk});
@@ -207,7 +226,7 @@ class DiverseSetSearch {
         branch.first_path.reset();
       }
       Exclusions& exclusions = branch.exclusions[indexes[count]];
-      append_risks(exclusions.risks, conflict.risks.links, conflict.risks.srlgs);
+      append_risks(exclusions.risks, conflict.risks.links, conflict.risks.srlgs, conflict.risks.routers);
       std::ranges::copy(conflict.edges, std::back_inserter(exclusions.edges));
     }
   }
@@ -217,6 +236,7 @@ class DiverseSetSearch {
   const Graph& graph_;
   const std::span<const std::span<const EdgeIndex>> present_paths_;
   const std::function<PartnerQuery(std::size_t)>& make_query_;
+  const std::span<const Diversity> diversities_;
   std::uint64_t effort_limit_ = finder_.get_effort() + kMaxSearchEffort;
   std::deque<Branch> branches_{Branch()};
   Branch branch_;
@@ -226,11 +246,14 @@ class DiverseSetSearch {
 
 }  // namespace
 
-Risks collect_risks(const Graph& graph, std::span<const EdgeIndex> edges) {
+Risks collect_risks(const Graph& graph, std::span<const EdgeIndex> edges, Diversity diversity) {
   Risks risks;
   absl::flat_hash_set<GroupId> known_srlgs;
   for (const EdgeIndex edge : edges) {
     risks.links.push_back(graph.get_details(edge).link);
+    if (diversity == Diversity::kNode && edge != edges.back()) {
+      risks.routers.push_back(graph.get_edge(edge).to);
+    }
     for (const GroupId srlg : graph.get_srlgs(edge)) {
       if (known_srlgs.insert(srlg).second) {
         risks.srlgs.push_back(srlg);
@@ -240,11 +263,32 @@ Risks collect_risks(const Graph& graph, std::span<const EdgeIndex> edges) {
   return risks;
 }
 
+Risks list_shared_risks(const Graph& graph, std::span<const EdgeIndex> first,
+                        std::span<const EdgeIndex> second) {
+  Risks risks = collect_risks(graph, first, Diversity::kNode);
+  const RiskSet other(collect_risks(graph, second, Diversity::kNode));
+  const auto is_unshared = [&](auto risk) { return !other.contains(risk); };
+  std::erase_if(risks.links, is_unshared);
+  std::erase_if(risks.srlgs, is_unshared);
+  std::erase_if(risks.routers, is_unshared);
+  return risks;
+}
+
+std::optional<Diversity> assess_diversity(const Graph& graph, std::span<const EdgeIndex> first,
+                                          std::span<const EdgeIndex> second) {
+  const Risks shared = list_shared_risks(graph, first, second);
+  if (!shared.links.empty() || !shared.srlgs.empty()) {
+    return std::nullopt;
+  }
+  return shared.routers.empty() ? Diversity::kNode : Diversity::kLink;
+}
+
 std::optional<std::pair<Path, Path>> find_diverse_pair(PathFinder& finder, const BandwidthView& view,
-                                                       const PathQuery& first, const PathQuery& second) {
+                                                       const PathQuery& first, const PathQuery& second,
+                                                       Diversity diversity) {
   const std::span<const EdgeIndex> no_path;
-  auto set =
-      find_diverse_set(finder, view, first, {&no_path, 1}, [&](std::size_t) { return PartnerQuery{second}; });
+  auto set = find_diverse_set(finder, view, first, {&no_path, 1},
+                              [&](std::size_t) { return PartnerQuery{second}; }, {&diversity, 1});
   if (!set) {
     return std::nullopt;
   }
@@ -254,8 +298,9 @@ std::optional<std::pair<Path, Path>> find_diverse_pair(PathFinder& finder, const
 std::optional<DiverseSet> find_diverse_set(PathFinder& finder, const BandwidthView& view,
                                            const PathQuery& first,
                                            std::span<const std::span<const EdgeIndex>> present_paths,
-                                           const std::function<PartnerQuery(std::size_t)>& make_query) {
-  return DiverseSetSearch(finder, view, present_paths, make_query).find_set(first);
+                                           const std::function<PartnerQuery(std::size_t)>& make_query,
+                                           std::span<const Diversity> diversities) {
+  return DiverseSetSearch(finder, view, present_paths, make_query, diversities).find_set(first);
 }
 
 std::string describe_impossible_swap(std::string_view partner_name) {

@@ -23,8 +23,10 @@ std::vector<EdgeIndex> list_other_drained_edges(const Graph& graph, std::span<co
   return edges;
 }
 
-bool RiskSet::covers_edge(const Graph& graph, EdgeIndex edge) const {
-  return (!links_.empty() && contains(graph.get_details(edge).link)) ||
+bool RiskSet::covers_edge(const Graph& graph, EdgeIndex edge, NodeIndex destination) const {
+  const NodeIndex router = graph.get_edge(edge).to;
+  return (!routers_.empty() && router != destination && contains(router)) ||
+         (!links_.empty() && contains(graph.get_details(edge).link)) ||
          (!srlgs_.empty() &&
           std::ranges::any_of(graph.get_srlgs(edge), [this](GroupId srlg) { return contains(srlg); }));
 }
@@ -38,7 +40,7 @@ EdgeFilter::EdgeFilter(const BandwidthView& view, const PathQuery& query)
     : graph_(view.get_graph()),
       view_(view),
       query_(query),
-      diverse_risks_(query.diverse_links, query.diverse_srlgs) {
+      diverse_risks_(query.diverse_links, query.diverse_srlgs, query.diverse_routers) {
   for (const Credit& credit : query.credits) {
     listed_edges_.set(credit.edge % listed_edges_.size());
   }
@@ -47,7 +49,8 @@ EdgeFilter::EdgeFilter(const BandwidthView& view, const PathQuery& query)
   }
   const ResolvedConstraints& constraints = get_constraints(query);
   has_restrictions_ = !query.excluded_nodes.empty() || !query.diverse_links.empty() ||
-                      !query.diverse_srlgs.empty() || !constraints.include_admin_groups.empty() ||
+                      !query.diverse_srlgs.empty() || !query.diverse_routers.empty() ||
+                      !constraints.include_admin_groups.empty() ||
                       !constraints.exclude_admin_groups.empty() || !constraints.exclude_srlgs.empty();
 }
 
@@ -87,7 +90,7 @@ std::optional<ReasonCode> EdgeFilter::find_restriction(EdgeIndex index) const {
       return ReasonCode::kExcludedSrlg;
     }
   }
-  if (diverse_risks_.covers_edge(graph_, index)) {
+  if (diverse_risks_.covers_edge(graph_, index, query_.destination)) {
     return ReasonCode::kDiversity;
   }
   return std::nullopt;

@@ -33,21 +33,28 @@ inline bool is_drained(const Graph& graph, const Edge& edge, NodeIndex destinati
 // Returns the edges that would put a tunnel on `path` onto a drained link or router that it is not on yet.
 std::vector<EdgeIndex> list_other_drained_edges(const Graph& graph, std::span<const EdgeIndex> path);
 
-// Links and SRLGs. The partners of one tunnel may have thousands.
+// Links, SRLGs and routers. The partners of one tunnel may have thousands.
 class RiskSet {
  public:
   RiskSet() = default;
-  RiskSet(std::span<const LinkId> links, std::span<const GroupId> srlgs)
-      : links_(links.begin(), links.end()), srlgs_(srlgs.begin(), srlgs.end()) {}
+  RiskSet(std::span<const LinkId> links, std::span<const GroupId> srlgs,
+          std::span<const NodeIndex> routers = {})
+      : links_(links.begin(), links.end()),
+        srlgs_(srlgs.begin(), srlgs.end()),
+        routers_(routers.begin(), routers.end()) {}
+  explicit RiskSet(const Risks& risks) : RiskSet(risks.links, risks.srlgs, risks.routers) {}
 
   [[nodiscard]] bool contains(LinkId link) const { return links_.contains(link); }
   [[nodiscard]] bool contains(GroupId srlg) const { return srlgs_.contains(srlg); }
-  // Returns whether `edge` is a direction of one of the links, or lies in one of the SRLGs.
-  [[nodiscard]] bool covers_edge(const Graph& graph, EdgeIndex edge) const;
+  [[nodiscard]] bool contains(NodeIndex router) const { return routers_.contains(router); }
+  // Returns whether `edge` is a direction of one of the links, lies in one of the SRLGs, or enters one of the
+  // routers other than `destination`.
+  [[nodiscard]] bool covers_edge(const Graph& graph, EdgeIndex edge, NodeIndex destination = kNoNode) const;
 
  private:
   absl::flat_hash_set<LinkId> links_;
   absl::flat_hash_set<GroupId> srlgs_;
+  absl::flat_hash_set<NodeIndex> routers_;
 };
 
 class EdgeFilter {

@@ -51,7 +51,7 @@ class RelaxedQuery {
       case ReasonCode::kMaxHops:
         return reset_fields(constraints_.max_hops);
       case ReasonCode::kDiversity:
-        return reset_fields(query_.diverse_links, query_.diverse_srlgs);
+        return reset_fields(query_.diverse_links, query_.diverse_srlgs, query_.diverse_routers);
       case ReasonCode::kExplicitHop:
         return reset_fields(constraints_.explicit_hops);
       case ReasonCode::kExcludedSrlg:
@@ -208,7 +208,9 @@ std::string describe_requirement(ReasonCode requirement, const PathQuery& query)
     case ReasonCode::kMaxHops:
       return fmt::format("meets max_hops {}", *constraints.max_hops);
     case ReasonCode::kDiversity:
-      return "avoids the links and SRLGs of the tunnel in diverse_from";
+      return fmt::format(
+          "avoids the {} of the tunnel in diverse_from",
+          query.diverse_routers.empty() ? "links and SRLGs" : "links, SRLGs and transit routers");
     case ReasonCode::kExplicitHop:
       return "visits explicit_hops in order and no router twice";
     case ReasonCode::kExcludedSrlg:

@@ -189,7 +189,8 @@ void LabelSearch::begin_pass(Pass& pass) {
       continue;
     }
     const RiskSet* risks = pass.request.discouraged;
-    const bool is_discouraged = risks != nullptr && risks->covers_edge(graph_, label.edge);
+    const bool is_discouraged =
+        risks != nullptr && risks->covers_edge(graph_, label.edge, pass.request.query.destination);
     const std::uint64_t penalty =
         pass.objective != SearchObjective::kCost ? 0 : compute_penalty(verdict, is_discouraged);
     label.cost += penalty;

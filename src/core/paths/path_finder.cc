@@ -21,6 +21,28 @@ void PathFinder::prepare_searches() {
 
 std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQuery& query,
                                           const RiskSet* discouraged, std::uint64_t max_effort) {
+  std::optional<Path> path = find_best_path(view, query, discouraged, max_effort);
+  const auto enters_shared_router = [&](EdgeIndex edge) {
+    const NodeIndex router = view.get_graph().get_edge(edge).to;
+    return router != query.destination && std::ranges::count(query.preferably_diverse_routers, router) > 0;
+  };
+  if (!path || query.preferably_diverse_routers.empty() ||
+      std::ranges::none_of(path->edges, enters_shared_router)) {
+    return path;
+  }
+  std::vector<NodeIndex> routers(query.diverse_routers.begin(), query.diverse_routers.end());
+  std::ranges::copy(query.preferably_diverse_routers, std::back_inserter(routers));
+  PathQuery diverse_query = query;
+  diverse_query.diverse_routers = routers;
+  std::optional<Path> diverse_path = find_best_path(view, diverse_query, discouraged, max_effort);
+  const auto get_penalties = [](const Path& candidate) {
+    return std::tuple(candidate.needs_preemption, candidate.is_drained, candidate.is_congested);
+  };
+  return diverse_path && get_penalties(*diverse_path) <= get_penalties(*path) ? diverse_path : path;
+}
+
+std::optional<Path> PathFinder::find_best_path(const BandwidthView& view, const PathQuery& query,
+                                               const RiskSet* discouraged, std::uint64_t max_effort) {
   const auto waypoints = resolve_waypoints(view.get_graph(), query);
   if (query.source == kNoNode || !waypoints) {
     return std::nullopt;

@@ -49,6 +49,9 @@ class PathFinder {
   void record_other_search(std::uint64_t expansion_count);
 
  private:
+  // Ignores PathQuery::preferably_diverse_routers.
+  [[nodiscard]] std::optional<Path> find_best_path(const BandwidthView& view, const PathQuery& query,
+                                                   const RiskSet* discouraged, std::uint64_t max_effort);
   void charge_new_expansions();
 
   WorkBudget* budget_;

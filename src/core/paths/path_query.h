@@ -42,10 +42,11 @@ enum class SearchObjective : std::uint8_t {
   kHopCount,
 };
 
-// The links and SRLGs whose failure breaks a path: the values for PathQuery::diverse_links and diverse_srlgs.
+// The elements whose failure breaks a path: the values for the fields of PathQuery that begin with "diverse".
 struct Risks {
   std::vector<LinkId> links;
   std::vector<GroupId> srlgs;
+  std::vector<NodeIndex> routers;  // Transit routers.
 };
 
 // A query owns nothing: what it points to must outlive the call that takes it.
@@ -64,6 +65,10 @@ struct PathQuery {
   // The links and SRLGs of the tunnel that this one is diverse from.
   std::span<const LinkId> diverse_links;
   std::span<const GroupId> diverse_srlgs;
+  // These two do not apply to the destination. A search avoids all of the second, unless that leaves it no
+  // path, or only one that preempts, is drained or is congested where another is not.
+  std::span<const NodeIndex> diverse_routers;
+  std::span<const NodeIndex> preferably_diverse_routers;
 
   std::optional<std::uint64_t> max_metric;
   // These two give up the least metric, so a query with max_metric keeps their defaults. hop_cost is added to

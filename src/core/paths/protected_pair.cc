@@ -1,0 +1,166 @@
+#include "core/paths/protected_pair.h"
+
+#include <fmt/format.h>
+
+#include "core/paths/diverse_pair.h"
+#include "core/paths/edge_filter.h"
+#include "core/paths/failure_explanation.h"
+#include "core/paths/path_check.h"
+#include "core/paths/suurballe.h"
+
+namespace pomona {
+namespace {
+
+// A query that also avoids further risks.
+class RestrictedQuery : public PathQuery {
+ public:
+  RestrictedQuery(const PathQuery& query, Risks risks) : PathQuery(query), risks_(std::move(risks)) {
+    std::ranges::copy(diverse_links, std::back_inserter(risks_.links));
+    std::ranges::copy(diverse_srlgs, std::back_inserter(risks_.srlgs));
+    std::ranges::copy(diverse_routers, std::back_inserter(risks_.routers));
+    diverse_links = risks_.links;
+    diverse_srlgs = risks_.srlgs;
+    diverse_routers = risks_.routers;
+  }
+  RestrictedQuery(const RestrictedQuery&) = delete;
+  RestrictedQuery& operator=(const RestrictedQuery&) = delete;
+
+ private:
+  Risks risks_;
+};
+
+// Returns one Risks for each element of `risks`.
+std::vector<Risks> split_risks(const Risks& risks) {
+  std::vector<Risks> elements;
+  std::ranges::for_each(risks.routers, [&](NodeIndex router) { elements.push_back({.routers = {router}}); });
+  std::ranges::for_each(risks.links, [&](LinkId link) { elements.push_back({.links = {link}}); });
+  std::ranges::for_each(risks.srlgs, [&](GroupId srlg) { elements.push_back({.srlgs = {srlg}}); });
+  return elements;
+}
+
+// Returns up to `max_count` elements of `candidates` without which `query` has no path.
+std::vector<Risks> list_unavoidable_risks(PathFinder& finder, const BandwidthView& view,
+                                          const PathQuery& query, const Risks& candidates,
+                                          std::size_t max_count) {
+  std::vector<Risks> risks;
+  for (Risks& risk : split_risks(candidates)) {
+    if (risks.size() < max_count && !finder.find_path(view, RestrictedQuery(query, risk))) {
+      risks.push_back(std::move(risk));
+    }
+  }
+  return risks;
+}
+
+// Returns what `path` shares with the path that overlaps it on the fewest links.
+Risks find_least_overlap(PathFinder& finder, const BandwidthView& view, PathQuery query, const Path& path) {
+  const RiskSet risks(collect_risks(view.get_graph(), path.edges, Diversity::kNode));
+  query.preferably_diverse_routers = {};
+  return list_shared_risks(view.get_graph(), path.edges,
+                           finder.find_path(view, query, &risks).value_or(path).edges);
+}
+
+// Each step costs more than the one before, and few queries need it.
+std::optional<std::pair<Path, Path>> search_pair(PathFinder& finder, const BandwidthView& view,
+                                                 const PathQuery& query) {
+  std::optional<Path> best_path = finder.find_path(view, query);
+  if (!best_path) {
+    return std::nullopt;
+  }
+  if (std::optional<Path> second = find_disjoint_path(finder, view, query, best_path->edges)) {
+    return std::pair(std::move(*best_path), std::move(*second));
+  }
+  finder.record_other_search(3 * view.get_graph().get_nodes().size());
+  const auto paths = find_node_disjoint_paths(view, query);
+  if (!paths) {
+    return std::nullopt;
+  }
+  const auto& [first, second] = *paths;
+  const Risks shared = list_shared_risks(view.get_graph(), first, second);
+  if (shared.srlgs.empty() && !check_path(view, query, first) && !check_path(view, query, second)) {
+    return std::pair(describe_path(view, query, first), describe_path(view, query, second));
+  }
+  if (!list_unavoidable_risks(finder, view, query, shared, 1).empty()) {
+    return std::nullopt;
+  }
+  return find_diverse_pair(finder, view, query, query, Diversity::kNode);
+}
+
+std::string describe_risk(const Graph& graph, const Risks& risk, const Path& path,
+                          const SrlgNamer& get_srlg_name) {
+  if (!risk.routers.empty()) {
+    return fmt::format("router {}", graph.get_router_name(risk.routers.front()));
+  }
+  const RiskSet set(risk);
+  const EdgeIndex edge =
+      *std::ranges::find_if(path.edges, [&](EdgeIndex own) { return set.covers_edge(graph, own); });
+  return risk.links.empty() ? "SRLG " + get_srlg_name(edge, risk.srlgs.front())
+                            : fmt::format("link {}", graph.get_link_name(edge));
+}
+
+}  // namespace
+
+std::optional<Path> find_disjoint_path(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+                                       std::span<const EdgeIndex> other) {
+  return finder.find_path(view,
+                          RestrictedQuery(query, collect_risks(view.get_graph(), other, Diversity::kNode)));
+}
+
+std::optional<ProtectedPair> find_protected_pair(PathFinder& finder, const BandwidthView& view,
+                                                 const PathQuery& query) {
+  auto pair = search_pair(finder, view, query);
+  if (!pair) {
+    return std::nullopt;
+  }
+  if (pair->first.is_drained || pair->second.is_drained) {
+    PathQuery undrained = query;
+    undrained.allows_drained = undrained.allows_credited_drained = false;
+    pair = search_pair(finder, view, undrained).value_or(*pair);
+  }
+  auto& [first, second] = *pair;
+  if (std::tie(second.is_drained, second.metric) < std::tie(first.is_drained, first.metric)) {
+    std::swap(first, second);
+  }
+  return ProtectedPair{std::move(first), std::move(second)};
+}
+
+Risks find_unavoidable_risk(PathFinder& finder, const BandwidthView& view, const PathQuery& query) {
+  const std::optional<Path> path = finder.find_path(view, query);
+  std::vector<Risks> risks =
+      path ? list_unavoidable_risks(finder, view, query, find_least_overlap(finder, view, query, *path), 1)
+           : std::vector<Risks>();
+  return risks.empty() ? Risks() : std::move(risks.front());
+}
+
+Reason explain_missing_pair(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+                            const SrlgNamer& get_srlg_name) {
+  const Graph& graph = view.get_graph();
+  const std::optional<Path> path = finder.find_path(view, query);
+  if (!path) {
+    return explain_failure(finder, view, query);
+  }
+  const Risks overlap = find_least_overlap(finder, view, query, *path);
+  std::vector<Risks> risks = list_unavoidable_risks(finder, view, query, overlap, kMaxBlockingLinks);
+  // With SRLGs or bounds, every two paths may share something although no element is on all paths.
+  const bool is_unavoidable = !risks.empty();
+  Reason reason = explain_failure(
+      finder, view,
+      RestrictedQuery(query,
+                      is_unavoidable ? risks.front() : collect_risks(graph, path->edges, Diversity::kNode)));
+  if (!is_unavoidable) {
+    risks = split_risks(overlap);
+    risks.resize(std::min(risks.size(), kMaxBlockingLinks));
+  }
+  if (risks.empty()) {
+    return reason;  // The TED has changed since the search.
+  }
+  std::vector<std::string> names(risks.size());
+  std::ranges::transform(risks, names.begin(),
+                         [&](const Risks& risk) { return describe_risk(graph, risk, *path, get_srlg_name); });
+  const std::string detail = reason.code == ReasonCode::kDiversity ? "" : "; otherwise " + reason.message;
+  reason.message = fmt::format("the active and the standby path from {} to {} would share {}{}{}",
+                               graph.get_router_name(query.source), graph.get_router_name(query.destination),
+                               fmt::join(names, ", "), is_unavoidable ? "" : ", or other elements", detail);
+  return reason;
+}
+
+}  // namespace pomona
