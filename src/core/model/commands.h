@@ -22,6 +22,7 @@ struct RestoreOptions {
   std::optional<bool> moves_unchanged;  // If true, a tunnel that is saved with the same spec moves to `path`.
   // If true, the tunnel has no path for kHoldDownTime, or until a restore with `moves_unchanged`.
   std::optional<bool> hold_down;
+  std::optional<std::vector<std::string>> standby_path;  // The links that a standby path tries first.
 };
 
 inline constexpr Duration kHoldDownTime = std::chrono::seconds(10);
@@ -57,6 +58,11 @@ struct PreviewTunnel {
 
 // Sends a probe through the label tables of a tunnel.
 struct TraceTunnel {
+  std::string name;
+};
+
+// Exchanges the active and the standby path. Unlike the other commands, it is not safe to repeat.
+struct SwitchTunnel {
   std::string name;
 };
 
@@ -108,7 +114,7 @@ struct AcknowledgeForwarding {
 
 using Command = std::variant<PutTunnel, PatchTunnel, DeleteTunnel, PreviewTunnel, TraceTunnel,
                              ReoptimizeTunnels, SetLoads, SetDrain, Reconfigure, RecoverRequestLog,
-                             EraseLogCopy, AcknowledgeForwarding, RestartRouter>;
+                             EraseLogCopy, AcknowledgeForwarding, RestartRouter, SwitchTunnel>;
 
 struct Done {};
 
@@ -126,6 +132,7 @@ struct PathPreview {
   Duration delay{};
   bool needs_preemption = false;
   std::uint64_t max_tunnels = 0;  // Of the head-end.
+  std::vector<std::string> standby_path;
 };
 
 struct TraceHop {

@@ -22,7 +22,8 @@ constexpr Duration kMaxAnnouncementBackoff = milliseconds(200);
 // The other commands change nothing that a handover lacks.
 bool is_write(const Command& command) {
   return std::holds_alternative<PutTunnel>(command) || std::holds_alternative<PatchTunnel>(command) ||
-         std::holds_alternative<DeleteTunnel>(command) || std::holds_alternative<SetDrain>(command);
+         std::holds_alternative<DeleteTunnel>(command) || std::holds_alternative<SetDrain>(command) ||
+         std::holds_alternative<SwitchTunnel>(command);
 }
 
 }  // namespace

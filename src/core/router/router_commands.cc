@@ -30,35 +30,37 @@ void Router::Modules::execute_command(RequestId request, Command command) {
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
-  std::visit(Overloaded{
-                 [&](PutTunnel& write) { head_end.submit_write(request, std::move(write)); },
-                 [&](PatchTunnel& write) { head_end.submit_write(request, std::move(write)); },
-                 [&](DeleteTunnel& write) { head_end.submit_write(request, std::move(write)); },
-                 [&](PreviewTunnel& preview) { head_end.preview_tunnel(request, std::move(preview)); },
-                 [&](TraceTunnel& trace) { head_end.trace_tunnel(request, trace.name); },
-                 [&](ReoptimizeTunnels&) {
-                   head_end.reoptimize_tunnels();
-                   congestion.handle_external_trigger();
-                   context.send_reply(request, Done{});
-                 },
-                 [&](SetLoads& loads) { context.send_reply(request, congestion.set_loads(loads)); },
-                 [&](SetDrain& drain) {
-                   drains.submit_command(
-                       request, drain, pending_reconfiguration ? pending_reconfiguration->second : settings);
-                 },
-                 [&](Reconfigure& change) { begin_reconfiguration(request, std::move(change.settings)); },
-                 [&](EraseLogCopy& erasure) { log.erase_hosted_copy(request, erasure.owner); },
-                 [&](AcknowledgeForwarding& acknowledgment) {
-                   context.send_reply(request, forwarding.handle_acknowledgment(acknowledgment));
-                 },
-                 [&](RestartRouter&) { context.send_reply(request, begin_restart()); },
-                 [&](RecoverRequestLog&) {
-                   log.recover_accepting_data_loss();
-                   propagate_log_changes();
-                   context.send_reply(request, Done{});
-                 },
-             },
-             command);
+  std::visit(
+      Overloaded{
+          [&](PutTunnel& write) { head_end.submit_write(request, std::move(write)); },
+          [&](PatchTunnel& write) { head_end.submit_write(request, std::move(write)); },
+          [&](DeleteTunnel& write) { head_end.submit_write(request, std::move(write)); },
+          [&](PreviewTunnel& preview) { head_end.preview_tunnel(request, std::move(preview)); },
+          [&](TraceTunnel& trace) { head_end.trace_tunnel(request, trace.name); },
+          [&](SwitchTunnel& change) { context.send_reply(request, head_end.switch_tunnel(change.name)); },
+          [&](ReoptimizeTunnels&) {
+            head_end.reoptimize_tunnels();
+            congestion.handle_external_trigger();
+            context.send_reply(request, Done{});
+          },
+          [&](SetLoads& loads) { context.send_reply(request, congestion.set_loads(loads)); },
+          [&](SetDrain& drain) {
+            drains.submit_command(request, drain,
+                                  pending_reconfiguration ? pending_reconfiguration->second : settings);
+          },
+          [&](Reconfigure& change) { begin_reconfiguration(request, std::move(change.settings)); },
+          [&](EraseLogCopy& erasure) { log.erase_hosted_copy(request, erasure.owner); },
+          [&](AcknowledgeForwarding& acknowledgment) {
+            context.send_reply(request, forwarding.handle_acknowledgment(acknowledgment));
+          },
+          [&](RestartRouter&) { context.send_reply(request, begin_restart()); },
+          [&](RecoverRequestLog&) {
+            log.recover_accepting_data_loss();
+            propagate_log_changes();
+            context.send_reply(request, Done{});
+          },
+      },
+      command);
 }
 
 void Router::Modules::begin_reconfiguration(RequestId request, RouterSettings new_settings) {

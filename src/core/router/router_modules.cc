@@ -36,7 +36,8 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       drains(context, settings, log),
       planning(context, settings, ted, signaling.get_hops(), datagrams),
       restoration(context, settings, ted, signaling, planning.get_plans(), datagrams),
-      head_end(context, settings, ted, signaling, log, boot_id),
+      head_end(context, settings, ted, signaling, log, boot_id,
+               std::bind_front(&LinkState::get_topology_body, &link_state)),
       congestion(context, ledger),
       forwarding(context, settings, stored_state, boot_id, ledger, signaling, head_end.get_table()),
       disk_fallback_time(now.monotonic + kDiskFallbackDelay) {

@@ -41,7 +41,8 @@ bool DrainMover::schedule_move(Tunnel& tunnel) {
     reviews_.deferred.emplace(std::min(tunnel.latest_drain_move, next_check_time_), tunnel.id);
   } else {
     tunnel.latest_drain_move = kNever;
-    setups_.add_setup(tunnel, {SetupKind::kDrainMove});
+    setups_.add_setup(tunnel, {.kind = SetupKind::kDrainMove,
+                               .moves_standby = ted_.count_drained(tunnel.active->edges) == 0});
   }
   return true;
 }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/wire/link_state.pb.h"
+
 namespace pomona {
 namespace {
 
@@ -30,10 +32,26 @@ EdgeList resolve_repaired_route(const Graph& graph, const Lsp& lsp, const Route&
   return edges;
 }
 
+// Either end of the link may list the SRLG.
+std::string find_srlg_name(const Graph& graph, const TopologyRecordSource& get_topology_record,
+                           EdgeIndex edge, GroupId srlg) {
+  for (const NodeIndex node : {graph.get_edge(edge).from, graph.get_edge(edge).to}) {
+    wire::TopologyRecord record;
+    record.ParseFromString(get_topology_record(graph.get_node(node).id));
+    for (const wire::TopologyLink& link : record.links()) {
+      if (const auto name = std::ranges::find(link.srlgs(), srlg, make_group_id);
+          name != link.srlgs().end()) {
+        return *name;
+      }
+    }
+  }
+  return format_hex(to_integer(srlg));
+}
+
 }  // namespace
 
 HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& ted, Signaling& signaling,
-                 RequestLog& log, std::uint64_t boot_id)
+                 RequestLog& log, std::uint64_t boot_id, TopologyRecordSource get_topology_record)
     : context_(context),
       settings_(settings),
       ted_(ted),
@@ -45,7 +63,8 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& t
       queue_(part_),
       hold_down_(part_),
       diversity_(part_, queue_, hold_down_),
-      selector_(part_, diversity_),
+      selector_(part_, diversity_,
+                std::bind_front(find_srlg_name, std::cref(ted.get_graph()), std::move(get_topology_record))),
       signaler_(part_, signaling, queue_, diversity_, boot_id),
       engine_(part_, queue_, hold_down_, diversity_, selector_, signaler_),
       path_hints_(part_, log),
@@ -62,6 +81,47 @@ void HeadEnd::trace_tunnel(RequestId request, const std::string& name) {
   } else {
     context_.send_reply(request, table_.make_not_found(name));
   }
+}
+
+Reply HeadEnd::switch_tunnel(const std::string& name) {
+  Tunnel* tunnel = table_.find_saved(name);
+  if (tunnel == nullptr) {
+    return table_.make_not_found(name);
+  }
+  const auto make_refusal = [&](std::string_view problem, const Reason& reason) {
+    return tl::unexpected(
+        CommandError{ErrorCode::kRefused, fmt::format("{} {}: {}", name, problem, reason.message), reason});
+  };
+  if (!tunnel->is_protected()) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      fmt::format("{} has no standby path: its protection is none", name));
+  }
+  if (!tunnel->is_up()) {
+    return make_refusal("is down", *tunnel->state.make_reason());
+  }
+  if (!lifecycle_.can_switch(*tunnel)) {
+    return make_refusal("has no standby path", tunnel->make_standby_reason().value_or(
+                                                   Reason{ReasonCode::kLinkDown, "it has just failed"}));
+  }
+  if (ted_.count_drained(tunnel->find_standby()->edges) > ted_.count_drained(tunnel->active->edges)) {
+    return make_refusal("stays on its path",
+                        {ReasonCode::kDrained, "the standby path crosses a drained link or router"});
+  }
+  if (tunnel->change || tunnel->uncommitted) {
+    return make_error(ErrorCode::kNotReady,
+                      fmt::format("{} has not switched: a change of it is unfinished", name));
+  }
+  lifecycle_.switch_on_request(*tunnel);
+  return TunnelResult{.tunnel = table_.make_view(*tunnel, false)};
+}
+
+void HeadEnd::reoptimize_tunnels() {
+  for (const auto& [id, tunnel] : table_.get_all()) {
+    if (tunnel->standby) {
+      tunnel->standby->is_pinned = false;
+    }
+  }
+  moves_.schedule_reoptimization();
 }
 
 tl::expected<TunnelView, CommandError> HeadEnd::get_tunnel(std::string_view name) const {
@@ -155,6 +215,8 @@ void HeadEnd::fill_status(StatusView& status) const {
   for (const auto& [id, tunnel] : table_.get_all()) {
     if (tunnel->saved) {
       ++(tunnel->is_up() ? status.up_tunnel_count : status.down_tunnel_count);
+      status.missing_standby_count +=
+          tunnel->is_protected() && tunnel->find_ready_standby() == nullptr ? 1 : 0;
     }
     status.has_pending_moves |= tunnel->is_moving() && queue_.has_pending_work();
   }
@@ -269,6 +331,10 @@ void HeadEnd::handle_message(const EvidenceMessage& evidence) {
   if (role == LspRole::kActive && !evidence.is_confirmed && !has_recent_repair() &&
       is_repair_overdue(*tunnel, context_.now.monotonic)) {
     fail_repair(*tunnel);
+  } else if (role == LspRole::kActive && !evidence.is_confirmed && lifecycle_.can_switch(*tunnel)) {
+    lifecycle_.switch_from_unconfirmed(*tunnel, evidence.evidence_time);
+  } else if (role == LspRole::kStandby) {
+    lifecycle_.set_standby_confirmed(*tunnel, evidence.is_confirmed);
   } else if (role == LspRole::kActive) {
     lifecycle_.set_confirmed(*tunnel, evidence.is_confirmed, evidence.evidence_time);
     moves_.schedule_replacement(*tunnel);
@@ -370,12 +436,26 @@ void HeadEnd::fail_repair(Tunnel& tunnel) {
 }
 
 void HeadEnd::handle_lsp_lost(Tunnel& tunnel, LspRole role, LspLoss loss) {
-  if (role == LspRole::kActive) {
-    lifecycle_.handle_active_lost(tunnel, std::move(loss));
-  } else if (role == LspRole::kUncommitted) {
-    lifecycle_.release_change(tunnel);
-  } else {
-    engine_.retry_setup(*tunnel.find_setup(role));
+  switch (role) {
+    case LspRole::kActive:
+      lifecycle_.can_switch(tunnel) ? lifecycle_.switch_after_loss(tunnel, std::move(loss))
+                                    : lifecycle_.handle_active_lost(tunnel, std::move(loss));
+      break;
+    case LspRole::kUncommitted:
+      lifecycle_.release_change(tunnel);
+      break;
+    case LspRole::kStandby:
+      lifecycle_.handle_standby_lost(tunnel, std::move(loss.reason));
+      break;
+    case LspRole::kReroute:
+    case LspRole::kRerouteStandby:
+      engine_.retry_setup(*tunnel.reroute);
+      break;
+    case LspRole::kChange:
+    case LspRole::kChangeStandby:
+      // A request that is already being saved goes on without its standby.
+      tunnel.change ? engine_.retry_setup(*tunnel.change) : engine_.release_change_standby(tunnel);
+      break;
   }
 }
 

@@ -13,10 +13,13 @@ namespace wire {
 class HandoverTunnel;
 }
 
+// Returns the body of a router's topology record, or an empty one.
+using TopologyRecordSource = std::function<const std::string&(RouterId)>;
+
 class HeadEnd {
  public:
   HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& ted, Signaling& signaling,
-          RequestLog& log, std::uint64_t boot_id);
+          RequestLog& log, std::uint64_t boot_id, TopologyRecordSource get_topology_record);
 
   // Takes on the tunnels of the request log, and drops all others. Called with the own disk's entries if
   // catch-up is slow, and again when it has finished.
@@ -28,6 +31,7 @@ class HeadEnd {
     requests_.submit_write(request, std::move(write));
   }
   void trace_tunnel(RequestId request, const std::string& name);
+  [[nodiscard]] Reply switch_tunnel(const std::string& name);
   void preview_tunnel(RequestId request, PreviewTunnel command) {
     previewer_.submit_preview(request, std::move(command));
   }
@@ -41,7 +45,7 @@ class HeadEnd {
   [[nodiscard]] OutageRecorder& get_outages() { return lifecycle_.get_outages(); }
   [[nodiscard]] TunnelTable& get_table() { return table_; }
 
-  void reoptimize_tunnels() { moves_.schedule_reoptimization(); }
+  void reoptimize_tunnels();
   void handle_graph_changes(const GraphChanges& changes);
   void handle_bandwidth_improved() { queue_.handle_bandwidth_improved(); }
   // Reacts to what signaling has delivered, and to commits. This alone changes what tunnels report.
@@ -65,6 +69,7 @@ class HeadEnd {
     LspRole role = LspRole::kActive;
   };
 
+  [[nodiscard]] std::optional<Lsp> import_lsp(LspId id) const;
   void import_tunnel(const wire::HandoverTunnel& encoded, TunnelSpec spec);
   // May erase the tunnel of `result`.
   void finish_setup(std::optional<SetupResult> result);

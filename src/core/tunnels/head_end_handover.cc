@@ -50,14 +50,15 @@ std::vector<TunnelTransition> decode_transitions(const wire::HandoverTunnel& tun
   return transitions;
 }
 
-// Whether `tunnel` is up on its only LSP, or down without one.
+// Whether `tunnel` is up with no LSP but the active one and a ready standby, or down without one.
 bool is_at_rest(const Tunnel& tunnel, const HopTable& hops) {
   if (!tunnel.active) {
     return !tunnel.reroute || !tunnel.reroute->lsp;
   }
   const Hop* hop = hops.find(tunnel.active->id);
   return tunnel.state.get_kind() == tunnel_state::Kind::kUp && !tunnel.reroute &&
-         tunnel.move_requests.empty() && hop != nullptr && hop->path.explicit_route == tunnel.active->route;
+         tunnel.find_standby() == tunnel.find_ready_standby() && tunnel.move_requests.empty() &&
+         hop != nullptr && hop->path.explicit_route == tunnel.active->route;
 }
 
 }  // namespace
@@ -91,6 +92,10 @@ void HeadEnd::export_tunnels(wire::Handover& handover) const {
     if (tunnel->active) {
       encoded.set_lsp_id(tunnel->active->id.lsp_id);
     }
+    if (const Lsp* standby = tunnel->find_standby()) {
+      encoded.set_standby_lsp_id(standby->id.lsp_id);
+    }
+    encoded.set_is_pinned(tunnel->standby && tunnel->standby->is_pinned);
     encoded.set_path_changed_unix_us(tunnel->path_changed.time_since_epoch().count());
     for (const TunnelTransition& transition : tunnel->transitions) {
       encode_transition(transition, *encoded.add_transitions());
@@ -115,26 +120,43 @@ tl::expected<void, std::string> HeadEnd::import_tunnels(const wire::Handover& ha
   return {};
 }
 
-void HeadEnd::import_tunnel(const wire::HandoverTunnel& encoded, TunnelSpec spec) {
-  Tunnel& tunnel = table_.find_or_insert(encoded.name());
-  const LspId id{tunnel.id, encoded.lsp_id()};
-  const Hop* hop = encoded.has_lsp_id() ? signaling_.get_hops().find(id) : nullptr;
+// The caller sets the demand.
+std::optional<Lsp> HeadEnd::import_lsp(LspId id) const {
+  const Hop* hop = signaling_.get_hops().find(id);
   const EdgeList edges =
       hop != nullptr ? ted_.resolve_route(table_.get_own_id(), hop->path.explicit_route) : EdgeList();
   if (hop == nullptr || edges.size() != hop->path.explicit_route.size()) {
+    return std::nullopt;
+  }
+  return Lsp{.id = id,
+             .edges = edges,
+             .route = hop->path.explicit_route,
+             .is_repairable = !hop->path.is_head_end_routed,
+             .delay_digest = ted_.compute_delay_digest(edges)};
+}
+
+void HeadEnd::import_tunnel(const wire::HandoverTunnel& encoded, TunnelSpec spec) {
+  Tunnel& tunnel = table_.find_or_insert(encoded.name());
+  const LspId id{tunnel.id, encoded.lsp_id()};
+  const LspId standby_id{tunnel.id, encoded.standby_lsp_id()};
+  std::optional<Lsp> active = encoded.has_lsp_id() ? import_lsp(id) : std::nullopt;
+  std::optional<Lsp> standby = active && encoded.has_standby_lsp_id() ? import_lsp(standby_id) : std::nullopt;
+  if (!standby) {
+    signaling_.tear_down(standby_id);
+  }
+  if (!active) {
     signaling_.tear_down(id);
     lifecycle_.load_saved_tunnel(encoded.name(), std::move(spec), encoded.revision());
   } else {
-    tunnel.saved = make_demand(table_.get_own_id(), std::move(spec));
+    active->demand = tunnel.saved = make_demand(table_.get_own_id(), std::move(spec));
+    if (standby) {
+      standby->demand = tunnel.saved;
+    }
     tunnel.revision = encoded.revision();
-    lifecycle_.activate_lsp(tunnel,
-                            {.id = id,
-                             .demand = tunnel.saved,
-                             .edges = edges,
-                             .route = hop->path.explicit_route,
-                             .is_repairable = !hop->path.is_head_end_routed,
-                             .delay_digest = ted_.compute_delay_digest(edges)},
-                            ChangeCause::kStart, {});
+    lifecycle_.activate_lsp(tunnel, std::move(*active), ChangeCause::kStart, {}, std::move(standby));
+    if (tunnel.standby) {
+      tunnel.standby->is_pinned = encoded.is_pinned();
+    }
   }
   if (tunnel.is_up() == encoded.has_lsp_id()) {
     tunnel.path_changed = make_unix_time(encoded.path_changed_unix_us());

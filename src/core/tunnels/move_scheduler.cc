@@ -31,6 +31,7 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
   }
   drain_mover_.handle_graph_changes(changes);
   reoptimizer_.handle_graph_changes(changes);
+  standby_builder_.handle_graph_changes(changes);
 }
 
 void MoveScheduler::handle_move_request(Tunnel& tunnel, MoveRequest request) {
@@ -78,8 +79,14 @@ void MoveScheduler::finish_move(SetupResult result) {
     tunnel.congestion_move_times = {tunnel.congestion_move_times.back(), get_now()};
     tunnel.congestion_move_penalty.add_event(get_now());
   }
-  if (move.lsp) {
-    lifecycle_.activate_lsp(tunnel, std::move(*move.lsp), policy.cause, move.trace);
+  if (move.lsp && move.signals_standby) {
+    lifecycle_.activate_standby(tunnel, std::move(*move.lsp), move.trace);
+  } else if (move.lsp) {
+    lifecycle_.activate_lsp(
+        tunnel, std::move(*move.lsp), policy.cause, move.trace,
+        tunnel.standby ? std::exchange(tunnel.standby->reroute_lsp, std::nullopt) : std::nullopt);
+  } else if (move.kind == SetupKind::kStandbyBuild) {
+    standby_builder_.handle_build_failed(move);
   } else if (policy.failure_action == FailureAction::kTakeDown) {
     lifecycle_.take_down(tunnel, {policy.cause, *tunnel.state.make_reason()});
   } else if (policy.failure_action == FailureAction::kConfirmTakeDown &&
@@ -101,6 +108,7 @@ void MoveScheduler::run_due_work() {
   backlog_since_ =
       !reviews_.due.empty() || setups_.has_queued_setups() ? std::min(backlog_since_, get_now()) : kNever;
   drain_mover_.run_due_work();
+  standby_builder_.run_due_work();
   while (!reviews_.deferred.empty() && reviews_.deferred.begin()->first <= get_now()) {
     reviews_.due.insert(reviews_.deferred.extract(reviews_.deferred.begin()).value().second);
   }
@@ -116,20 +124,26 @@ TimePoint MoveScheduler::get_next_deadline() const {
   return std::max(context_.overload.get_start_time(WorkClass::kMove),
                   std::min({reviews_.due.empty() ? kNever : get_now(),
                             reviews_.deferred.empty() ? kNever : reviews_.deferred.begin()->first,
-                            drain_mover_.get_next_deadline(), reoptimizer_.get_next_deadline()}));
+                            drain_mover_.get_next_deadline(), reoptimizer_.get_next_deadline(),
+                            standby_builder_.get_next_deadline()}));
 }
 
 void MoveScheduler::review_tunnel(Tunnel& tunnel) {
   if (!tunnel.can_move()) {
     return;
   }
+  standby_builder_.review_standby(tunnel);
   std::erase_if(tunnel.move_requests, [&](const MoveRequest& request) {
+    const Lsp* lsp = tunnel.find_lsp_on(request.link);
     // The index of a removed edge may be another link's by now, which no move would leave.
-    return has_expired(request.expiry) || std::ranges::count(tunnel.active->edges, request.edge) == 0 ||
-           std::ranges::count(tunnel.active->route, request.link) == 0;
+    return has_expired(request.expiry) || lsp == nullptr || std::ranges::count(lsp->edges, request.edge) == 0;
   });
-  update_age_limits(tunnel);
-  const bool is_on_drain = ted_.count_drained(tunnel.active->edges) > 0;
+  update_age_limits(*tunnel.active);
+  bool is_on_drain = ted_.count_drained(tunnel.active->edges) > 0;
+  if (Lsp* standby = tunnel.find_standby()) {
+    update_age_limits(*standby);
+    is_on_drain |= ted_.count_drained(standby->edges) > 0;
+  }
   if (!is_on_drain) {
     tunnel.latest_drain_move = kNever;
   }
@@ -148,18 +162,17 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
   } else if (!tunnel.move_requests.empty()) {
     start_requested_move(tunnel);
   } else if (!(is_on_drain && drain_mover_.schedule_move(tunnel)) &&
-             tunnel.reoptimization_time <= get_now()) {
+             !standby_builder_.start_due_build(tunnel) && tunnel.reoptimization_time <= get_now()) {
     reoptimizer_.start_move(tunnel);
   }
 }
 
 // The limits follow the round trips that the hops know. Those may lag behind a reload, hence the repeat.
-void MoveScheduler::update_age_limits(Tunnel& tunnel) {
-  Lsp& lsp = *tunnel.active;
+void MoveScheduler::update_age_limits(Lsp& lsp) {
   if (const std::uint64_t digest = ted_.compute_delay_digest(lsp.edges);
       std::exchange(lsp.delay_digest, digest) != digest) {
     lsp.limit_update_time = get_now() + get_lease_timers(settings_.timers).hold_time;
-    reviews_.deferred.emplace(lsp.limit_update_time, tunnel.id);
+    reviews_.deferred.emplace(lsp.limit_update_time, lsp.id.tunnel);
   } else if (lsp.limit_update_time <= get_now()) {
     lsp.limit_update_time = kNever;
   } else {
@@ -173,7 +186,9 @@ void MoveScheduler::handle_violation(Tunnel& tunnel) {
   const Tunnel* named = tunnel.saved->diverse_from ? table_.find(*tunnel.saved->diverse_from) : nullptr;
   if (selector_.meets_own_constraints(tunnel)) {
     for (const Tunnel* partner : table_.find_partners(tunnel.id)) {
-      if (partner->can_move() && !selector_.meets_own_constraints(*partner)) {
+      const Lsp* standby = partner->find_standby();
+      if (partner->can_move() && (!selector_.meets_own_constraints(*partner) ||
+                                  (standby != nullptr && !selector_.is_permitted(*partner, *standby)))) {
         reviews_.due.insert(partner->id);
       }
     }
@@ -210,11 +225,15 @@ void MoveScheduler::start_requested_move(Tunnel& tunnel) {
 
 void MoveScheduler::decline_move(Tunnel& tunnel, LinkId link) {
   std::erase_if(tunnel.move_requests, [link](const MoveRequest& request) { return request.link == link; });
-  signaling_.decline_move(tunnel.active->id, link);
+  const Lsp* lsp = tunnel.find_lsp_on(link);
+  signaling_.decline_move((lsp != nullptr ? *lsp : *tunnel.active).id, link);
 }
 
 void MoveScheduler::leave_links(Tunnel& tunnel, SetupKind kind, std::vector<LinkId> links) {
   SetupGoal goal{.kind = kind, .links_to_leave = std::move(links)};
+  goal.moves_standby =
+      tunnel.find_standby() != nullptr &&
+      std::ranges::find_first_of(goal.links_to_leave, tunnel.active->route) == goal.links_to_leave.end();
   std::erase_if(closing_links_, [this](const auto& entry) { return has_expired(entry.second); });
   if (kind == SetupKind::kCapacityMove) {
     std::ranges::copy(closing_links_ | std::views::keys, std::back_inserter(goal.links_to_avoid));

@@ -1,10 +1,11 @@
 // Decides when a tunnel that is up moves, make-before-break. In order: its LSP stays unconfirmed, its path
-// breaks a constraint, the owner of a congested or shrinking link asks, its path is drained, or a shorter one
-// exists.
+// breaks a constraint, the owner of a congested or shrinking link asks, its path is drained, it lacks its
+// standby, or a shorter one exists.
 #pragma once
 
 #include "core/tunnels/drain_mover.h"
 #include "core/tunnels/reoptimizer.h"
+#include "core/tunnels/standby_builder.h"
 #include "core/tunnels/tunnel_lifecycle.h"
 
 namespace pomona {
@@ -21,7 +22,8 @@ class MoveScheduler : HeadEndPart {
         reviews_(reviews),
         lifecycle_(lifecycle),
         drain_mover_(part, setups, reviews, hold_down),
-        reoptimizer_(part, setups, reviews, hold_down, selector) {}
+        reoptimizer_(part, setups, reviews, hold_down, selector),
+        standby_builder_(part, setups, reviews, hold_down, selector, lifecycle) {}
 
   void handle_graph_changes(const GraphChanges& changes);
   void handle_move_request(Tunnel& tunnel, MoveRequest request);
@@ -48,7 +50,7 @@ class MoveScheduler : HeadEndPart {
   [[nodiscard]] TimePoint get_replacement_time(const Tunnel& tunnel) const;
   // Starts the move that `tunnel` needs most, if it can move.
   void review_tunnel(Tunnel& tunnel);
-  void update_age_limits(Tunnel& tunnel);
+  void update_age_limits(Lsp& lsp);
   void handle_violation(Tunnel& tunnel);
   void start_requested_move(Tunnel& tunnel);
   void leave_links(Tunnel& tunnel, SetupKind kind, std::vector<LinkId> links);
@@ -61,6 +63,7 @@ class MoveScheduler : HeadEndPart {
   TunnelLifecycle& lifecycle_;
   DrainMover drain_mover_;
   Reoptimizer reoptimizer_;
+  StandbyBuilder standby_builder_;
   TimePoint backlog_since_ = kNever;  // Since then, every slice has begun with due reviews or setups.
   std::map<LinkId, TimePoint> closing_links_;  // The links being removed, with the expiry of each notice.
 };

@@ -16,11 +16,20 @@ std::string make_path_key(std::string_view name) {
   return std::string(kPathKeyPrefix).append(name);
 }
 
+// Returns an empty path if there is no valid hint.
+wire::SavedPath read_saved_path(const RequestLog& log, std::string_view name) {
+  const auto entry = log.get_entries().find(make_path_key(name));
+  wire::SavedPath saved;
+  return entry != log.get_entries().end() && saved.ParseFromString(entry->second.value) ? saved
+                                                                                        : wire::SavedPath();
+}
+
 }  // namespace
 
-std::string PathHintStore::encode_path_hint(const Route& route) const {
+std::string PathHintStore::encode_path_hint(const Route& route, const Route& standby_route) const {
   wire::SavedPath saved;
   encode_ids(route, *saved.mutable_links());
+  encode_ids(standby_route, *saved.mutable_standby_links());
   for (std::string& name : ted_.find_route_names(route)) {
     saved.add_link_names(std::move(name));
   }
@@ -28,12 +37,12 @@ std::string PathHintStore::encode_path_hint(const Route& route) const {
 }
 
 LastPath PathHintStore::load_hint(const std::string& name) const {
-  const auto entry = log_.get_entries().find(make_path_key(name));
-  wire::SavedPath saved;
-  if (entry == log_.get_entries().end() || !saved.ParseFromString(entry->second.value)) {
-    return {};
-  }
+  const wire::SavedPath saved = read_saved_path(log_, name);
   return {decode_ids<Route>(saved.links()), {saved.link_names().begin(), saved.link_names().end()}};
+}
+
+Route PathHintStore::load_standby_hint(const std::string& name) const {
+  return decode_ids<Route>(read_saved_path(log_, name).standby_links());
 }
 
 void PathHintStore::remove_if_orphan(const std::string& key) {
@@ -71,7 +80,12 @@ void PathHintStore::run_due_work() {
       continue;
     }
     if (tunnel->active) {
-      log_.save_hint(make_path_key(tunnel->name), encode_path_hint(tunnel->active->route));
+      const Lsp* standby = tunnel->find_standby();
+      log_.save_hint(
+          make_path_key(tunnel->name),
+          encode_path_hint(tunnel->active->route, standby != nullptr ? standby->route
+                                                  : tunnel->standby  ? tunnel->standby->suggested_route
+                                                                     : Route()));
     } else if (tunnel->state.get_down_reason().code != ReasonCode::kUnreachable) {
       remove_hint(tunnel->name);  // After a restart it must not take the bandwidth of a tunnel that was up.
     }

@@ -15,6 +15,7 @@ class PathHintStore : HeadEndPart {
 
   // Returns an empty route if the tunnel has no hint.
   [[nodiscard]] LastPath load_hint(const std::string& name) const;
+  [[nodiscard]] Route load_standby_hint(const std::string& name) const;
   // Removes the log's entry `key` if it is a hint that has outlived its tunnel.
   void remove_if_orphan(const std::string& key);
   void remove_hint(const std::string& name);
@@ -28,7 +29,7 @@ class PathHintStore : HeadEndPart {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
-  [[nodiscard]] std::string encode_path_hint(const Route& route) const;
+  [[nodiscard]] std::string encode_path_hint(const Route& route, const Route& standby_route = {}) const;
 
   RequestLog& log_;
   absl::btree_set<TunnelId> unsaved_;

@@ -27,7 +27,7 @@ bool may_move_partners(const Setup& setup, const PathQuery& query) {
 Selection PathSelector::select_path(const Setup& setup, SearchCursor cursor) const {
   switch (cursor.stage) {
     case SearchStage::kSuggestion:
-      return select_suggested_path(setup);
+      return needs_pair(setup) ? SearchCursor{SearchStage::kUnreserved} : select_suggested_path(setup);
     case SearchStage::kUnreserved:
       return select_unreserved_path(setup, /*accepts_drained=*/cursor.index > 0);
     case SearchStage::kUndrainedPartnerMove:
@@ -62,11 +62,25 @@ Selection PathSelector::select_suggested_path(const Setup& setup) const {
 }
 
 Selection PathSelector::select_unreserved_path(const Setup& setup, bool accepts_drained) const {
+  if (needs_pair(setup)) {
+    if (std::optional<SelectedPath> pair = select_pair(setup, AdmissionLevel::kUnreservedOnly)) {
+      return std::move(*pair);
+    }
+    // Only the traffic's need to leave its path outranks the standby.
+    if (setup.is_request() || setup.moves_standby ||
+        (setup.kind != SetupKind::kDrainMove &&
+         setup.get_policy().failure_action == FailureAction::kKeepPath)) {
+      return skip_to_preemption(setup);
+    }
+  }
   const TunnelQuery query(*this, setup);
   if (setup.get_policy().admission == PathAdmission::kSuggestion) {
     return NoPath{};
   }
-  std::optional<Path> path = search_path(setup, query);
+  std::optional<Path> path = setup.kind == SetupKind::kReoptimization
+                                 ? search_node_diverse_path(*setup.tunnel, query.level)
+                                 : std::nullopt;
+  path = path ? std::move(path) : search_path(setup, query);
   if (!path) {
     return may_move_partners(setup, query) ? SearchCursor{SearchStage::kPartnerMove}
                                            : skip_to_preemption(setup);
@@ -81,6 +95,19 @@ Selection PathSelector::select_unreserved_path(const Setup& setup, bool accepts_
   return make_selected(setup, std::move(path->edges), query.level);
 }
 
+std::optional<Path> PathSelector::search_node_diverse_path(const Tunnel& tunnel, AdmissionLevel level) const {
+  if (!table_.has_partner(tunnel.id, *tunnel.saved)) {
+    return std::nullopt;
+  }
+  TunnelQuery query(*this, tunnel, *tunnel.saved);
+  query.add_diversity();
+  query.require_node_diversity();
+  query.level = level;
+  query.honors_avoided = true;
+  return query.shares_partner_router() ? ted_.get_finder().find_path(ted_.get_bandwidth(), query)
+                                       : std::nullopt;
+}
+
 // Before catch-up, a loaded tunnel may never have been committed. Such a tunnel preempts nothing.
 // A request searches before `preempt_from`, to learn how early it must query the owners.
 SearchCursor PathSelector::skip_to_preemption(const Setup& setup) const {
@@ -93,6 +120,10 @@ SearchCursor PathSelector::skip_to_preemption(const Setup& setup) const {
 }
 
 Selection PathSelector::select_preempting_path(const Setup& setup) const {
+  if (needs_pair(setup)) {
+    std::optional<SelectedPath> pair = select_pair(setup, AdmissionLevel::kPreempt);
+    return pair ? Selection(std::move(*pair)) : SearchCursor{SearchStage::kExhausted};
+  }
   TunnelQuery query(*this, setup);
   query.level = AdmissionLevel::kPreempt;
   // The pending bandwidth spreads concurrent setups over the links. A restoration can wait for their answers.
@@ -127,7 +158,7 @@ Selection PathSelector::select_partner_moves(const Setup& setup, SearchCursor cu
     next_cursor = {cursor.stage, 1};
   }
   std::optional<DiverseSet> set =
-      swaps ? search_swap(query, ids, *setup.tunnel) : search_diverse_set(query, ids);
+      swaps ? search_swap(setup, query, ids) : search_diverse_set(setup, query, ids);
   // A victim could take a partner's new route, so the partners also move before a preemption.
   const PartnerOrder order = swaps              ? PartnerOrder::kSwap
                              : !set || preempts ? PartnerOrder::kBeforePath
@@ -144,7 +175,7 @@ Selection PathSelector::select_partner_moves(const Setup& setup, SearchCursor cu
       needs_credit |= ted_.get_bandwidth().get_free_mbps(credit.edge) < query.bandwidth_mbps;
     }
     query.allows_credited_drained = false;
-    set = needs_credit ? search_diverse_set(query, ids) : std::nullopt;
+    set = needs_credit ? search_diverse_set(setup, query, ids) : std::nullopt;
   }
   if (!set || (set->partner_paths.empty() && !setup.is_preview)) {
     return next_cursor;
@@ -172,7 +203,7 @@ std::string PathSelector::explain_impossible_swap(const Setup& setup) const {
   const Tunnel* tunnel = setup.tunnel;
   TunnelQuery query(*this, setup, ids);
   query.level = AdmissionLevel::kPreempt;
-  if (search_swap(query, ids, *tunnel)) {
+  if (search_swap(setup, query, ids)) {
     return {};
   }
   for (const Credit& credit : make_holder_credits(setup, ids)) {
@@ -180,9 +211,9 @@ std::string PathSelector::explain_impossible_swap(const Setup& setup) const {
   }
   query.allows_credited_drained = false;
   const std::optional<DiverseSet> set =
-      search_diverse_set(query, ids)
+      search_diverse_set(setup, query, ids)
           ? std::nullopt
-          : search_swap(query, ids, *tunnel, make_joint_credits({&tunnel, 1}, kLowestPriority));
+          : search_swap(setup, query, ids, make_joint_credits({&tunnel, 1}, kLowestPriority));
   return set && !set->partner_paths.empty()
              ? describe_impossible_swap(table_.find(ids[set->partner_paths.front().first])->name)
              : std::string();
@@ -194,7 +225,8 @@ std::vector<TunnelId> PathSelector::list_movable_partners(const Setup& setup) co
     // A request would wait for the partner's change. Nothing wakes a preview, so it precedes that change.
     const bool is_movable =
         setup.is_preview ? partner->can_move() || partner->is_moving() : partner->is_idle();
-    if (is_movable && must_be_diverse(*setup.tunnel, *setup.demand, *partner->active)) {
+    if (is_movable && !partner->is_protected() &&
+        must_be_diverse(*setup.tunnel, *setup.demand, *partner->active)) {
       ids.push_back(partner->id);
     }
   }
@@ -202,20 +234,20 @@ std::vector<TunnelId> PathSelector::list_movable_partners(const Setup& setup) co
   return ids;
 }
 
-std::optional<DiverseSet> PathSelector::search_diverse_set(const PathQuery& query,
+std::optional<DiverseSet> PathSelector::search_diverse_set(const Setup& setup, const PathQuery& query,
                                                            std::span<const TunnelId> partners) const {
-  return search_partner_paths(query, partners, [this](Tunnel& partner, TunnelQuery& partner_query) {
+  return search_partner_paths(setup, query, partners, [this](Tunnel& partner, TunnelQuery& partner_query) {
     partner_query.exclude_risks(diversity_.get_partner_risks(partner));
   });
 }
 
-std::optional<DiverseSet> PathSelector::search_swap(const PathQuery& query,
-                                                    std::span<const TunnelId> partners, const Tunnel& tunnel,
+std::optional<DiverseSet> PathSelector::search_swap(const Setup& setup, const PathQuery& query,
+                                                    std::span<const TunnelId> partners,
                                                     std::span<const Credit> credits) const {
   absl::flat_hash_map<TunnelId, Risks> risks;  // A partner may have thousands of partners itself.
-  return search_partner_paths(query, partners, [&](const Tunnel& partner, TunnelQuery& partner_query) {
+  return search_partner_paths(setup, query, partners, [&](const Tunnel& partner, TunnelQuery& partner_query) {
     if (const auto [entry, is_new] = risks.try_emplace(partner.id); is_new) {
-      partner_query.add_diversity({&tunnel.id, 1});
+      partner_query.add_diversity({&setup.tunnel->id, 1});
       entry->second = partner_query.get_risks();
     } else {
       partner_query.exclude_risks(entry->second);
@@ -228,15 +260,20 @@ std::optional<DiverseSet> PathSelector::search_swap(const PathQuery& query,
 }
 
 std::optional<DiverseSet> PathSelector::search_partner_paths(
-    const PathQuery& query, std::span<const TunnelId> partners,
+    const Setup& setup, const PathQuery& query, std::span<const TunnelId> partners,
     const std::function<void(Tunnel&, TunnelQuery&)>& complete_query) const {
   std::vector<std::span<const EdgeIndex>> present_paths(partners.size());
   std::ranges::transform(partners, present_paths.begin(), [this](TunnelId id) {
     return std::span<const EdgeIndex>(table_.find(id)->active->edges);
   });
+  std::vector<Diversity> diversities(partners.size());
+  std::ranges::transform(partners, diversities.begin(), [&](TunnelId id) {
+    return get_required_diversity(*setup.tunnel, *setup.demand, *table_.find(id)->active);
+  });
   std::optional<TunnelQuery> partner_query;
   return find_diverse_set(
-      ted_.get_finder(), ted_.get_bandwidth(), query, present_paths, [&](std::size_t index) {
+      ted_.get_finder(), ted_.get_bandwidth(), query, present_paths,
+      [&](std::size_t index) {
         Tunnel& partner = *table_.find(partners[index]);
         complete_query(
             partner, partner_query.emplace(static_cast<const HeadEndPart&>(*this), partner, *partner.saved));
@@ -248,11 +285,12 @@ std::optional<DiverseSet> PathSelector::search_partner_paths(
           }
         }
         return result;
-      });
+      },
+      diversities);
 }
 
 Selection PathSelector::select_paired_path(const Setup& setup, const Tunnel& partner,
-                                           const Demand& partner_demand) const {
+                                           const Demand& partner_demand, Diversity diversity) const {
   TunnelQuery own_query(*this, *setup.tunnel, *setup.demand);
   own_query.add_diversity({&partner.id, 1});
   TunnelQuery partner_query(*this, partner, partner_demand);
@@ -267,13 +305,15 @@ Selection PathSelector::select_paired_path(const Setup& setup, const Tunnel& par
   }
   for (const AdmissionLevel level : {AdmissionLevel::kUnreservedOnly, AdmissionLevel::kPreempt}) {
     own_query.level = level;
-    if (auto pair = find_diverse_pair(ted_.get_finder(), ted_.get_bandwidth(), own_query, partner_query)) {
+    if (auto pair =
+            find_diverse_pair(ted_.get_finder(), ted_.get_bandwidth(), own_query, partner_query, diversity)) {
       return make_selected(setup, std::move(pair->first.edges), level);
     }
   }
-  return Reason{ReasonCode::kDiversity,
-                fmt::format("{} and {} have no two paths that share no link and no SRLG", setup.tunnel->name,
-                            partner.name)};
+  return Reason{
+      ReasonCode::kDiversity,
+      fmt::format("{} and {} have no two paths that share no link{}", setup.tunnel->name, partner.name,
+                  diversity == Diversity::kNode ? ", SRLG or transit router" : " and no SRLG")};
 }
 
 Selection PathSelector::explain_failure(const Setup& setup, std::size_t step_index) const {
@@ -286,6 +326,9 @@ Selection PathSelector::explain_failure(const Setup& setup, std::size_t step_ind
   query.level = AdmissionLevel::kPreempt;
   query.allows_drained = setup.allows_drained();
   query.ignores_pending = setup.round.ignores_pending;
+  if (setup.is_request() && needs_pair(setup)) {
+    return explain_missing_pair(ted_.get_finder(), ted_.get_bandwidth(), query, get_srlg_name_);
+  }
   ExplanationStep step = run_explanation_step(ted_.get_finder(), ted_.get_bandwidth(), query, step_index);
   if (step.reason && setup.tunnel->active) {
     step.reason->message += explain_impossible_swap(setup);
@@ -311,6 +354,7 @@ SelectedPath PathSelector::make_selected(const Setup& setup, EdgeList edges, Adm
                                 : level == AdmissionLevel::kUncongested ? ReserveMode::kUncongestedOnly
                                                                         : ReserveMode::kUnreservedOnly;
   const bool is_head_end_routed = !setup.demand->spec.constraints.explicit_hops.empty() ||
+                                  setup.demand->is_protected() ||
                                   table_.has_partner(setup.tunnel->id, *setup.demand);
   const DetourUse use = setup.get_policy().detour_use;
   const bool is_late_retry = setup.round.failure_count > 0 && setup.preempt_from <= get_now();
@@ -354,22 +398,29 @@ bool PathSelector::fits_empty_network(const PathQuery& query) const {
 }
 
 bool PathSelector::has_shorter_path(const Tunnel& tunnel, std::uint32_t gain_percent) const {
+  if (tunnel.standby && tunnel.standby->is_pinned) {
+    return false;
+  }
+  if (tunnel.find_standby() != nullptr) {
+    return has_shorter_pair(tunnel);
+  }
   TunnelQuery query(*this, tunnel, *tunnel.saved);
   query.add_diversity();
   query.excluded_edges = {};
   query.require_shorter_path(gain_percent);
-  return fits_empty_network(query);
+  return fits_empty_network(query) || search_node_diverse_path(tunnel, AdmissionLevel::kEmptyNetwork);
 }
 
 bool PathSelector::may_have_shorter_path(const Tunnel& tunnel) const {
-  return !tunnel.active ||
+  return !tunnel.active || tunnel.find_standby() != nullptr || table_.has_partner(tunnel.id, *tunnel.saved) ||
          ted_.get_finder().get_least_metric(ted_.get_graph().find_node(tunnel.saved->tail_end)) <=
              compute_shorter_metric(ted_.measure_path(tunnel.active->edges).metric, kMinGainPercent);
 }
 
 // Under a bound, the links that lack bandwidth may not separate the ends. Then only some are queried.
 bool PathSelector::is_behind_full_cut(const Setup& setup, AdmissionLevel level) const {
-  if (table_.has_partner(setup.tunnel->id, *setup.demand) || !can_fit_without_partners(setup)) {
+  if (table_.has_partner(setup.tunnel->id, *setup.demand) || needs_pair(setup) ||
+      !can_fit_without_partners(setup)) {
     return false;
   }
   TunnelQuery query(*this, setup);
@@ -415,6 +466,10 @@ std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Setup& setup,
     query.level = AdmissionLevel::kPreempt;
   } else if (query_reason == LedgerQueryReason::kDrainedPath) {
     query.allows_drained = query.allows_credited_drained = false;
+  }
+  if (setup.is_request() && needs_pair(setup)) {
+    // The obstacles of a pair are those of the paths around the element that all others have.
+    query.exclude_risks(find_unavoidable_risk(ted_.get_finder(), ted_.get_bandwidth(), query));
   }
   std::vector<EdgeIndex> edges = list_unconfirmed_obstacles(ted_, query, query_reason, setup);
   // A link may be too full only for a partner that could move out of the way.

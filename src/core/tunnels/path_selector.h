@@ -5,6 +5,7 @@
 #pragma once
 
 #include "core/paths/diverse_pair.h"
+#include "core/paths/protected_pair.h"
 #include "core/tunnels/diversity_coordinator.h"
 #include "core/tunnels/obstacle_check.h"
 #include "core/tunnels/tunnel_query.h"
@@ -24,6 +25,8 @@ struct SelectedPath {
   std::uint32_t detour_budget = 0;
   std::vector<PartnerMove> partner_moves;  // The path is diverse once they are done.
   PartnerOrder partner_order = PartnerOrder::kAfterResv;
+  bool is_standby = false;
+  EdgeList next_edges;  // For a standby: the new active path, which is signaled next. Empty if that stays.
 };
 
 struct NoPath {};
@@ -51,14 +54,14 @@ class SearchCounts {
 class PathSelector : HeadEndPart {
  public:
   // Of `diversity`, the selector uses only the cache of risks.
-  PathSelector(const HeadEndPart& part, DiversityCoordinator& diversity)
-      : HeadEndPart(part), diversity_(diversity) {}
+  PathSelector(const HeadEndPart& part, DiversityCoordinator& diversity, SrlgNamer get_srlg_name = {})
+      : HeadEndPart(part), diversity_(diversity), get_srlg_name_(std::move(get_srlg_name)) {}
 
   [[nodiscard]] Selection select_path(const Setup& setup, SearchCursor cursor) const;
   // Returns the path of `setup` in a diverse pair with `partner`, as if that had `partner_demand` and no path
   // yet.
   [[nodiscard]] Selection select_paired_path(const Setup& setup, const Tunnel& partner,
-                                             const Demand& partner_demand) const;
+                                             const Demand& partner_demand, Diversity diversity) const;
 
   // Whether `lsp` runs over usable links and meets its constraints, except for diversity from `ignored`,
   // which is sorted.
@@ -90,7 +93,30 @@ class PathSelector : HeadEndPart {
   [[nodiscard]] std::vector<EdgeIndex> list_unconfirmed_edges(const Setup& setup,
                                                               LedgerQueryReason query_reason) const;
 
+  // In path_selector_standby.cc, for a build that has found no path.
+  [[nodiscard]] Reason explain_missing_standby(const Setup& setup) const;
+  // Whether `tunnel` would have a pair if there were no partners and no reservations.
+  [[nodiscard]] bool can_pair_ever_fit(const Tunnel& tunnel) const;
+
  private:
+  // The paths of a protected tunnel.
+  struct EdgePair {
+    EdgeList active;
+    EdgeList standby;  // May be empty.
+  };
+
+  // These are in path_selector_standby.cc too.
+  [[nodiscard]] static bool needs_pair(const Setup& setup);
+  [[nodiscard]] std::optional<SelectedPath> select_pair(const Setup& setup, AdmissionLevel level) const;
+  [[nodiscard]] std::optional<EdgePair> search_pair(const Setup& setup, const PathQuery& query) const;
+  [[nodiscard]] std::optional<EdgeList> search_counterpart(const Setup& setup, const PathQuery& query,
+                                                           const EdgeList& kept_edges) const;
+  [[nodiscard]] bool is_acceptable_move(const Tunnel& tunnel, SetupKind kind, const EdgePair& pair) const;
+  [[nodiscard]] bool has_shorter_pair(const Tunnel& tunnel) const;
+
+  // A path for a reoptimization that leaves the transit routers which the tunnel shares with its partners.
+  [[nodiscard]] std::optional<Path> search_node_diverse_path(const Tunnel& tunnel,
+                                                             AdmissionLevel level) const;
   [[nodiscard]] Selection select_suggested_path(const Setup& setup) const;
   [[nodiscard]] Selection select_unreserved_path(const Setup& setup, bool accepts_drained) const;
   [[nodiscard]] Selection select_preempting_path(const Setup& setup) const;
@@ -102,15 +128,14 @@ class PathSelector : HeadEndPart {
   [[nodiscard]] SearchCursor skip_to_preemption(const Setup& setup) const;
   // Returns the partners that `setup` may move now, in ascending order.
   [[nodiscard]] std::vector<TunnelId> list_movable_partners(const Setup& setup) const;
-  [[nodiscard]] std::optional<DiverseSet> search_diverse_set(const PathQuery& query,
+  [[nodiscard]] std::optional<DiverseSet> search_diverse_set(const Setup& setup, const PathQuery& query,
                                                              std::span<const TunnelId> partners) const;
-  // The partners may share risks with the LSPs of `tunnel`, and get `credits`.
-  [[nodiscard]] std::optional<DiverseSet> search_swap(const PathQuery& query,
+  // The partners may share risks with the LSPs of setup.tunnel, and get `credits`.
+  [[nodiscard]] std::optional<DiverseSet> search_swap(const Setup& setup, const PathQuery& query,
                                                       std::span<const TunnelId> partners,
-                                                      const Tunnel& tunnel,
                                                       std::span<const Credit> credits = {}) const;
   [[nodiscard]] std::optional<DiverseSet> search_partner_paths(
-      const PathQuery& query, std::span<const TunnelId> partners,
+      const Setup& setup, const PathQuery& query, std::span<const TunnelId> partners,
       const std::function<void(Tunnel&, TunnelQuery&)>& complete_query) const;
   [[nodiscard]] std::vector<Credit> make_holder_credits(const Setup& setup,
                                                         std::span<const TunnelId> partners) const;
@@ -120,6 +145,7 @@ class PathSelector : HeadEndPart {
   [[nodiscard]] SelectedPath make_selected(const Setup& setup, EdgeList edges, AdmissionLevel level) const;
 
   DiversityCoordinator& diversity_;
+  const SrlgNamer get_srlg_name_;
 };
 
 }  // namespace pomona

@@ -138,6 +138,7 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
       lifecycle_.hold_down(*saved, /*is_changed=*/false);
     } else if (operation.restore && operation.restore->moves_unchanged.value_or(false)) {
       start_return_to_path(*saved, operation.restore->path);
+      start_return_to_standby_path(*saved, *operation.restore);
     }
     return TunnelResult{.tunnel = table_.make_view(*saved, false)};
   }
@@ -186,6 +187,17 @@ void RequestHandler::start_return_to_path(Tunnel& tunnel, std::span<const std::s
   } else if (!route.empty() && tunnel.is_up() && tunnel.is_idle() && route != tunnel.active->route) {
     setups_.add_setup(tunnel, {.kind = SetupKind::kReturnMove, .suggested_route = std::move(route)});
   }
+}
+
+void RequestHandler::start_return_to_standby_path(Tunnel& tunnel, const RestoreOptions& restore) {
+  if (!tunnel.is_protected()) {
+    return;
+  }
+  Route route;
+  if (restore.standby_path && restore.standby_path->size() <= kMaxHopCount) {
+    std::ranges::transform(*restore.standby_path, std::back_inserter(route), make_link_id);
+  }
+  lifecycle_.suggest_standby_route(tunnel, std::move(route));
 }
 
 void RequestHandler::start_setup(Operation& operation, Tunnel& tunnel) {
@@ -408,10 +420,15 @@ void RequestHandler::apply_change(TunnelId id) {
     lifecycle_.report_saved_change(tunnel, is_unchanged ? "a change without a path was reverted"
                                                         : "description, customer or prefixes changed");
   } else if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
-    lifecycle_.activate_lsp(tunnel, std::move(*lsp), ChangeCause::kRequest, operation.trace);
+    lifecycle_.activate_lsp(
+        tunnel, std::move(*lsp), ChangeCause::kRequest, operation.trace,
+        tunnel.standby ? std::exchange(tunnel.standby->change_lsp, std::nullopt) : std::nullopt);
   } else {
     lifecycle_.take_down(tunnel, {tunnel.active ? ChangeCause::kRequest : ChangeCause::kRestoration,
                                   std::move(*operation.failure)});
+  }
+  if (operation.restore) {
+    start_return_to_standby_path(tunnel, *operation.restore);
   }
   finish_operation(id, TunnelResult{table_.make_view(tunnel, false), is_creation,
                                     operation.victims.list_names(), operation.victims.count_pending_names()});

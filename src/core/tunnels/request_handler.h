@@ -108,6 +108,7 @@ class RequestHandler : HeadEndPart {
   // The wait for the names of victims leaves a part of the request's timeout for the commit.
   [[nodiscard]] TimePoint get_victim_deadline(std::uint64_t number) const;
   void start_timeout(Operation& operation, TunnelId id);
+  void start_return_to_standby_path(Tunnel& tunnel, const RestoreOptions& restore);
   void start_return_to_path(Tunnel& tunnel, std::span<const std::string> path);
   void start_setup(Operation& operation, Tunnel& tunnel);
   [[nodiscard]] std::optional<CommandError> find_confirmation_error(const Tunnel& tunnel) const;

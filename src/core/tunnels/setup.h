@@ -19,6 +19,8 @@ struct Demand {
   RouterId tail_end{};
   std::shared_ptr<const ResolvedConstraints> constraints;  // Null if there are none.
   std::optional<TunnelId> diverse_from;
+
+  [[nodiscard]] bool is_protected() const { return spec.protection == Protection::kStandby; }
 };
 
 std::shared_ptr<const Demand> make_demand(RouterId head_end, TunnelSpec spec);
@@ -66,6 +68,7 @@ struct SetupGoal {
   std::vector<LinkId> links_to_avoid;  // In both directions, because they are being removed.
   std::optional<LspId> swap_lsp;       // For a partner's move that is activated together with that LSP.
   bool is_preview = false;
+  bool moves_standby = false;  // The active path changes only if that is the way to a pair.
 
   [[nodiscard]] const SetupPolicy& get_policy() const { return get_setup_policy(kind); }
   [[nodiscard]] bool is_restoration() const { return get_policy().work_class == WorkClass::kRestoration; }
@@ -188,6 +191,8 @@ struct Setup : SetupGoal {
 
   std::optional<Lsp> lsp;  // Of the current attempt: from its Path until it is permitted or has failed.
   std::vector<PartnerMove> partner_moves;  // The moves that make `lsp` diverse.
+  bool signals_standby = false;            // `lsp` is to be the standby.
+  Route next_route;                        // Of the active LSP that follows that one, if any.
   TimePoint last_attempt;
   SetupTrace trace;
 

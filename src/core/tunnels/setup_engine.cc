@@ -107,6 +107,12 @@ std::optional<SetupResult> SetupEngine::handle_resv(Setup& setup, ResvMessage re
 // the LSP is reserved, so a request that is refused has moved no partner.
 std::optional<SetupResult> SetupEngine::check_reserved_lsp(Setup& setup) {
   if (selector_.is_permitted(*setup.tunnel, *setup.lsp)) {
+    if (!setup.next_route.empty()) {
+      if (!signaler_.send_next_path(setup)) {
+        retry_setup(setup);
+      }
+      return std::nullopt;
+    }
     if (!setup.swap_lsp) {
       return finish_setup(setup);
     }

@@ -29,6 +29,12 @@ class SetupEngine : HeadEndPart {
 
   // Ends `setup` unless it is null, and tears down its LSP.
   void cancel_setup(Setup* setup);
+  // Tears down the standby that a client's request has reserved, if there is one.
+  void release_change_standby(Tunnel& tunnel) {
+    if (tunnel.standby) {
+      signaler_.release_reserved_standby(tunnel, tunnel.standby->change_lsp);
+    }
+  }
   // Ends the partners' moves that wait for `lsp`, which will not be activated.
   void cancel_swap(const Lsp& lsp);
   // Ends those moves, and returns the reserved ones with their LSPs.

@@ -38,6 +38,8 @@ void SetupSignaler::send_path(Setup& setup, SelectedPath path) {
                !path.is_head_end_routed,
                ted_.compute_delay_digest(path.edges)};
   setup.lsp->is_swap = path.partner_order == PartnerOrder::kSwap;
+  setup.signals_standby = path.is_standby;
+  setup.next_route = ted_.make_route(path.next_edges);
   ++attempt_count_;
   setup.trace.queueing = setup.trace.attempt_count++ == 0 ? get_now() - setup.started : setup.trace.queueing;
   setup.trace.used_plan =
@@ -53,6 +55,19 @@ void SetupSignaler::send_path(Setup& setup, SelectedPath path) {
   if (setup.lsp->is_swap) {
     diversity_.start_swap(setup);
   }
+}
+
+bool SetupSignaler::send_next_path(Setup& setup) {
+  SelectedPath path{.edges = ted_.resolve_route(table_.get_own_id(), setup.next_route),
+                    .admission = std::get<setup_state::Signaling>(setup.state).admission,
+                    .is_head_end_routed = true};
+  const auto is_usable = [this](EdgeIndex edge) { return ted_.get_graph().get_edge(edge).is_usable; };
+  if (path.edges.size() != setup.next_route.size() || !std::ranges::all_of(path.edges, is_usable)) {
+    return false;
+  }
+  setup.tunnel->get_or_add_standby().get_reserved_lsp(setup) = std::exchange(setup.lsp, std::nullopt);
+  send_path(setup, std::move(path));
+  return true;
 }
 
 // At worst, a Resv waits for the victims of one link after the other. After a timeout, the TED may have
@@ -181,7 +196,19 @@ void SetupSignaler::release_lsp(Setup& setup) {
     clear_pending_edges(setup);
     signaling_.tear_down(setup.lsp->id);
     setup.lsp.reset();
+    if (const std::unique_ptr<Standby>& standby = setup.tunnel->standby) {
+      release_reserved_standby(*setup.tunnel, standby->get_reserved_lsp(setup));
+    }
     diversity_.wake_partners(*setup.tunnel);
+  }
+}
+
+void SetupSignaler::release_reserved_standby(Tunnel& tunnel, std::optional<Lsp>& lsp) {
+  if (lsp) {
+    signaling_.tear_down(lsp->id);
+    tunnel.released.add_lsp(*lsp, get_now(), settings_.timers);
+    lsp.reset();
+    diversity_.wake_partners(tunnel);
   }
 }
 

@@ -18,14 +18,19 @@ class SetupSignaler : HeadEndPart {
 
   // Takes `setup` from the state Queued to the state Signaling.
   void send_path(Setup& setup, SelectedPath path);
+  // Keeps the reserved standby setup.lsp, and signals setup.next_route. Returns false if that has lost a
+  // link.
+  [[nodiscard]] bool send_next_path(Setup& setup);
   // Returns false if the LSP has a link that the TED lacks.
   [[nodiscard]] bool record_resv(Setup& setup, ResvMessage resv);
   void record_path_error(Setup& setup, const PathErrMessage& error);
   // The timer of the attempt has expired. Returns false if the attempt has got more time.
   [[nodiscard]] bool record_timeout(Setup& setup);
-  // Tears down setup.lsp, if there is one.
+  // Tears down setup.lsp, if there is one, and the standby that the setup has reserved before it.
   void release_lsp(Setup& setup);
 
+  // Tears down an element of Standby that waits for its activation, if it is set.
+  void release_reserved_standby(Tunnel& tunnel, std::optional<Lsp>& lsp);
   // Whether the TED counts any unanswered Path.
   [[nodiscard]] bool has_pending_edges() const { return pending_edge_count_ > 0; }
   void fill_status(StatusView& status) const {

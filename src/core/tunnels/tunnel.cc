@@ -53,8 +53,40 @@ const Lsp* Tunnel::find_lsp(LspRole role) const {
   if (role == LspRole::kUncommitted) {
     return uncommitted.get();
   }
-  const Setup* setup = find_setup(role);
-  return setup != nullptr && setup->lsp ? &*setup->lsp : nullptr;
+  if (is_attempt(role)) {
+    const Setup* setup = find_setup(role);
+    return setup != nullptr && setup->lsp ? &*setup->lsp : nullptr;
+  }
+  if (role == LspRole::kStandby || !standby) {
+    return find_standby();
+  }
+  const std::optional<Lsp>& lsp =
+      role == LspRole::kChangeStandby ? standby->change_lsp : standby->reroute_lsp;
+  return lsp ? &*lsp : nullptr;
+}
+
+Standby& Tunnel::get_or_add_standby() {
+  if (!standby) {
+    standby = std::make_unique<Standby>();
+  }
+  return *standby;
+}
+
+std::optional<Reason> Tunnel::make_standby_reason() const {
+  if (!is_protected() || !is_up() || find_ready_standby() != nullptr) {
+    return std::nullopt;
+  }
+  const auto* missing = std::get_if<standby_state::Missing>(&standby->state);
+  return missing != nullptr ? missing->reason : make_unconfirmed_reason();
+}
+
+const Lsp* Tunnel::find_lsp_on(LinkId link) const {
+  for (const Lsp* lsp : {find_lsp(LspRole::kActive), find_lsp(LspRole::kStandby)}) {
+    if (lsp != nullptr && std::ranges::count(lsp->route, link) > 0) {
+      return lsp;
+    }
+  }
+  return nullptr;
 }
 
 std::optional<LspRole> Tunnel::find_role(LspId lsp) const {

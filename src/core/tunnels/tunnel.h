@@ -3,7 +3,7 @@
 
 #include "core/model/commands.h"
 #include "core/model/decaying_penalty.h"
-#include "core/tunnels/setup.h"
+#include "core/tunnels/standby.h"
 #include "core/tunnels/tunnel_state.h"
 
 namespace pomona {
@@ -13,6 +13,9 @@ enum class LspRole : std::uint8_t {
   kUncommitted,
   kReroute,  // The attempt of Tunnel::reroute.
   kChange,   // The attempt of Tunnel::change.
+  kStandby,
+  kRerouteStandby,  // Standby::reroute_lsp.
+  kChangeStandby,   // Standby::change_lsp.
 };
 
 inline bool is_attempt(LspRole role) {
@@ -64,6 +67,7 @@ struct Tunnel {
   std::unique_ptr<Lsp> uncommitted;  // Reserved for a client's request that is being saved.
   std::unique_ptr<Setup> reroute;    // A restoration or a move, for `saved`.
   std::unique_ptr<Setup> change;     // A client's request.
+  std::unique_ptr<Standby> standby;  // Null unless the tunnel is protected, or a request has asked for that.
   ReleasedBandwidth released;
   std::vector<MoveRequest> move_requests;
   // Of its last two moves away from congestion, oldest first.
@@ -87,6 +91,19 @@ struct Tunnel {
   [[nodiscard]] bool is_teardown_pending() const {
     return state.get_kind() == tunnel_state::Kind::kTeardownPending;
   }
+  [[nodiscard]] bool is_protected() const { return saved && saved->is_protected(); }
+  // Also returns an unconfirmed one.
+  [[nodiscard]] Lsp* find_standby() const { return standby ? standby->find_lsp() : nullptr; }
+  // Returns the standby LSP that clients see.
+  [[nodiscard]] const Lsp* find_ready_standby() const {
+    return standby && is_up() && std::holds_alternative<standby_state::Ready>(standby->state) ? find_standby()
+                                                                                              : nullptr;
+  }
+  Standby& get_or_add_standby();
+  // Why a protected tunnel that is up has no ready standby.
+  [[nodiscard]] std::optional<Reason> make_standby_reason() const;
+  // Returns the active or the standby LSP if it uses `link`, or else nullptr.
+  [[nodiscard]] const Lsp* find_lsp_on(LinkId link) const;
   [[nodiscard]] bool is_moving() const { return reroute && reroute->is_move(); }
   // Whether its move has reserved an LSP that is activated together with `lsp` of a partner.
   [[nodiscard]] bool is_ready_to_swap(LspId lsp) const {
@@ -106,6 +123,13 @@ struct Tunnel {
   // Calls `visit` with each LSP and its role, the active one last. `visit` may end any of them.
   template <typename Visit>
   void for_each_lsp(const Visit& visit) const {
+    if (standby) {
+      for (const LspRole role : {LspRole::kChangeStandby, LspRole::kRerouteStandby, LspRole::kStandby}) {
+        if (const Lsp* lsp = find_lsp(role)) {
+          visit(*lsp, role);
+        }
+      }
+    }
     for (const LspRole role :
          {LspRole::kChange, LspRole::kReroute, LspRole::kUncommitted, LspRole::kActive}) {
       if (const Lsp* lsp = find_lsp(role)) {

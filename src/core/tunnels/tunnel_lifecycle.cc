@@ -68,6 +68,9 @@ void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec
             {ChangeCause::kStart,
              {ReasonCode::kStarting, "the head-end has started and has not signaled the tunnel yet"}},
             path_hints_.load_hint(name));
+  if (tunnel.is_protected()) {
+    tunnel.get_or_add_standby().suggested_route = path_hints_.load_standby_hint(name);
+  }
 }
 
 void TunnelLifecycle::load_invalid_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision,
@@ -75,6 +78,7 @@ void TunnelLifecycle::load_invalid_tunnel(const std::string& name, TunnelSpec sp
   Tunnel& tunnel = table_.find_or_insert(name);
   engine_.cancel_setup(tunnel.reroute.get());
   release_active(tunnel, ChangeCause::kStart);
+  release_standby(tunnel);
   tunnel.revision = revision;
   tunnel.saved = make_demand(table_.get_own_id(), std::move(spec));
   tunnel.path_changed = context_.now.wall;
@@ -89,6 +93,7 @@ void TunnelLifecycle::report_saved_change(Tunnel& tunnel, std::string message) {
 
 void TunnelLifecycle::release_change(Tunnel& tunnel) {
   engine_.cancel_setup(tunnel.change.get());
+  engine_.release_change_standby(tunnel);
   if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
     engine_.cancel_swap(*lsp);
     signaling_.tear_down(lsp->id);
@@ -110,6 +115,7 @@ void TunnelLifecycle::remove_tunnel(TunnelId id) {
   release_change(tunnel);
   engine_.cancel_setup(tunnel.reroute.get());
   release_active(tunnel, ChangeCause::kRequest);
+  release_standby(tunnel);
   if (tunnel.saved) {
     apply_transition(tunnel, Unsaved{}, ChangeCause::kRequest);
     path_hints_.remove_hint(tunnel.name);
@@ -208,6 +214,7 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, LspLoss loss, LastPath last_path
   }
   engine_.cancel_setup(tunnel.reroute.get());
   release_active(tunnel, loss.cause);
+  release_standby(tunnel);
   if (has_no_capacity) {
     tunnel.released.clear();
   }
@@ -238,26 +245,33 @@ void TunnelLifecycle::restart_restoration(Tunnel& tunnel, Route route, TimePoint
 }
 
 // Make-before-break (RFC 3209 section 2.5): the old LSP is torn down only now that the new one is up.
-void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace) {
+void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace,
+                                   std::optional<Lsp> standby) {
   const std::vector<SetupResult> swap_moves = engine_.finish_swap(lsp);
-  replace_active(tunnel, std::move(lsp), cause, trace);
+  replace_active(tunnel, std::move(lsp), cause, trace, std::move(standby));
   for (const SetupResult& move : swap_moves) {
     Setup& setup = *move.setup;
     replace_active(*setup.tunnel, std::move(*setup.lsp), setup.get_policy().cause, setup.trace);
   }
 }
 
-void TunnelLifecycle::replace_active(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace) {
+void TunnelLifecycle::replace_active(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace,
+                                     std::optional<Lsp> standby) {
   if (const auto* pending = tunnel.state.find<TeardownPending>()) {
     take_down(tunnel,
               pending->loss);  // Reads have shown the tunnel down, so its events and its history must too.
   }
-  if (tunnel.active && tunnel.active->route != lsp.route) {
+  const bool keeps_route = tunnel.active && tunnel.active->route == lsp.route;
+  if (tunnel.active && !keeps_route) {
     tunnel.path_changed = context_.now.wall;
   }
   engine_.cancel_setup(tunnel.reroute.get());
   release_active(tunnel, cause);
   tunnel.active = std::move(lsp);
+  if (tunnel.standby || tunnel.is_protected()) {
+    tunnel.get_or_add_standby().is_pinned &= keeps_route && tunnel.is_protected();
+    update_standby(tunnel, std::move(standby), cause);
+  }
   record_activation(tunnel, cause, trace);
 }
 
@@ -280,17 +294,18 @@ void TunnelLifecycle::repair_uncommitted(Tunnel& tunnel, EdgeList edges, Route r
   diversity_.wake_partners(tunnel);
 }
 
-void TunnelLifecycle::record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace) {
+void TunnelLifecycle::record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace,
+                                        std::string_view message_prefix) {
   path_hints_.schedule_save(tunnel.id, cause == ChangeCause::kRestoration);
   diversity_.wake_partners(tunnel);
   table_.update_diversity(tunnel);
   table_.update_edge_index(tunnel);
   const PathCost cost = ted_.measure_path(tunnel.active->edges);
-  apply_transition(
-      tunnel, Up{}, cause,
-      fmt::format("{} Mbit/s over {} links, metric {}, delay {} us", tunnel.saved->spec.bandwidth_mbps,
-                  tunnel.active->edges.size(), cost.metric, cost.delay.count()),
-      trace);
+  apply_transition(tunnel, Up{}, cause,
+                   fmt::format("{}{} Mbit/s over {} links, metric {}, delay {} us", message_prefix,
+                               tunnel.saved->spec.bandwidth_mbps, tunnel.active->edges.size(), cost.metric,
+                               cost.delay.count()),
+                   trace);
   reviews_.due.insert(tunnel.id);
 }
 

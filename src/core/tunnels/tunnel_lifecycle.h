@@ -42,7 +42,9 @@ class TunnelLifecycle : HeadEndPart {
   // Reports the tunnel up on `lsp`, which every hop has admitted for tunnel.saved. It replaces the active
   // LSP, and ends a restoration or a move that is still running. The partners of a swap switch in the same
   // step.
-  void activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace);
+  // Without a new `standby`, a protected tunnel keeps its present one if that is still valid.
+  void activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace,
+                    std::optional<Lsp> standby = {});
   // Requires an active LSP that awaits no repair or teardown.
   void await_repair(Tunnel& tunnel, EdgeIndex edge, TimePoint deadline);
   // The record that reported the loss of the edge was outdated.
@@ -67,6 +69,21 @@ class TunnelLifecycle : HeadEndPart {
   void take_down_lost_tunnels();
   [[nodiscard]] bool has_lost_tunnels() const { return !lost_tunnels_.empty(); }
 
+  // In tunnel_lifecycle_standby.cc. The standby of a protected tunnel moves to `route` if that is possible.
+  // Without a route, its build waits for the other tunnels of the backup.
+  void suggest_standby_route(Tunnel& tunnel, Route route);
+  // These require an active LSP.
+  void activate_standby(Tunnel& tunnel, Lsp lsp, const SetupTrace& trace);
+  void handle_standby_lost(Tunnel& tunnel, Reason reason);
+  // The evidence for the standby LSP has expired or returned.
+  void set_standby_confirmed(Tunnel& tunnel, bool is_confirmed);
+  // Whether the standby has recent evidence, and nothing is known to have broken it.
+  [[nodiscard]] bool can_switch(const Tunnel& tunnel) const;
+  // These require can_switch. The first releases the active LSP, and the others make it the standby.
+  void switch_after_loss(Tunnel& tunnel, LspLoss loss);
+  void switch_from_unconfirmed(Tunnel& tunnel, TimePoint evidence_time);
+  void switch_on_request(Tunnel& tunnel);
+
   [[nodiscard]] OutageRecorder& get_outages() { return outages_; }
 
  private:
@@ -78,9 +95,17 @@ class TunnelLifecycle : HeadEndPart {
   void take_down(Tunnel& tunnel, LspLoss loss, LastPath last_path);
   // Ends the move, if any, that would replace an unconfirmed LSP.
   void cancel_replacement(Tunnel& tunnel);
-  void replace_active(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace);
-  void record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace);
+  void replace_active(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace,
+                      std::optional<Lsp> standby = {});
+  void record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace,
+                         std::string_view message_prefix = {});
   void release_active(Tunnel& tunnel, ChangeCause cause);
+  // For a new active LSP, or a new `standby`. Leaves only a standby that fits the active LSP and the request.
+  void update_standby(Tunnel& tunnel, std::optional<Lsp> standby, ChangeCause cause);
+  // Tears down the standby LSP, if there is one.
+  void release_standby(Tunnel& tunnel, standby_state::Missing state = {});
+  void exchange_lsps(Tunnel& tunnel);
+  void report_standby_change(Tunnel& tunnel, std::string message, const SetupTrace& trace = {});
 
   Signaling& signaling_;
   SetupQueue& queue_;

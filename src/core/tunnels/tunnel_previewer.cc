@@ -27,6 +27,7 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
   Preview preview{request, {table_.make_id(command.name), command.name}};
   if (command.partner) {
     preview.partner_name = std::exchange(command.spec.constraints.diverse_from, "");
+    preview.partner_diversity = std::exchange(command.spec.constraints.diversity, Diversity::kLink);
     if (auto message = find_spec_error(settings_.name, preview.partner_name, *command.partner)) {
       context_.send_reply(request,
                           make_error(ErrorCode::kInvalidRequest, "the partner in diverse_from: " + *message));
@@ -90,7 +91,7 @@ Selection TunnelPreviewer::select_path(const Preview& preview) const {
   const Tunnel unsaved{table_.make_id(preview.partner_name), preview.partner_name};
   const Tunnel* saved = table_.find_saved(preview.partner_name);
   return selector_.select_paired_path(preview.setup, saved != nullptr ? *saved : unsaved,
-                                      *preview.partner_demand);
+                                      *preview.partner_demand, preview.partner_diversity);
 }
 
 std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
@@ -125,9 +126,14 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
     return std::nullopt;
   }
   if (const auto* path = std::get_if<SelectedPath>(&selection)) {
-    const PathCost cost = ted_.measure_path(path->edges);
-    return PathPreview{ted_.get_link_names(path->edges), cost.metric, cost.delay,
-                       path->admission == ReserveMode::kPreempt, settings_.max_tunnels};
+    const EdgeList& edges = path->is_standby ? path->next_edges : path->edges;
+    const PathCost cost = ted_.measure_path(edges);
+    return PathPreview{ted_.get_link_names(edges),
+                       cost.metric,
+                       cost.delay,
+                       path->admission == ReserveMode::kPreempt,
+                       settings_.max_tunnels,
+                       ted_.get_link_names(path->is_standby ? path->edges : EdgeList())};
   }
   if (const auto* reason = std::get_if<Reason>(&selection)) {
     return tl::unexpected(make_no_path_error(*reason, setup.has_truncated_search));

@@ -29,6 +29,7 @@ class TunnelPreviewer : HeadEndPart {
     // For an assumed partner. `setup` then lacks diverse_from, and shows whether the tunnel fits alone.
     std::string partner_name;
     std::shared_ptr<const Demand> partner_demand;
+    Diversity partner_diversity = Diversity::kLink;
   };
 
   // Returns the reply once there is one.

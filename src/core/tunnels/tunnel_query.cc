@@ -68,19 +68,23 @@ TunnelQuery::TunnelQuery(const HeadEndPart& part, const Setup& setup, std::span<
     return;
   }
   exclude_risks({.links = setup.links_to_avoid});
-  const Lsp& active = *tunnel_.active;
-  for (std::size_t index = 0; index < active.route.size(); ++index) {
-    if (std::ranges::count(setup.links_to_leave, active.route[index]) > 0) {
-      exclude_edges(std::span(active.edges).subspan(index, 1));
+  EdgeList own_edges = tunnel_.active->edges;
+  const Lsp* standby = tunnel_.find_standby();
+  if (standby != nullptr) {
+    std::ranges::copy(standby->edges, std::back_inserter(own_edges));
+  }
+  for (const EdgeIndex& edge : own_edges) {
+    if (std::ranges::count(setup.links_to_leave, graph.get_details(edge).link) > 0) {
+      exclude_edges({&edge, 1});
     }
   }
   // The operator may already have been told that another drained element carries no tunnel.
   if (setup.get_policy().drain_use == DrainUse::kFewerDrains) {
-    exclude_edges(list_other_drained_edges(graph, active.edges));
+    exclude_edges(list_other_drained_edges(graph, own_edges));
   }
   level = setup.is_optional() ? AdmissionLevel::kUncongested : level;
   leaves_congested_links = setup.kind == SetupKind::kCongestionMove;
-  if (setup.kind == SetupKind::kReoptimization) {
+  if (setup.kind == SetupKind::kReoptimization && standby == nullptr) {
     require_shorter_path();
   }
 }
@@ -98,11 +102,29 @@ void TunnelQuery::exclude_edges(std::span<const EdgeIndex> edges) {
 void TunnelQuery::exclude_risks(const Risks& risks) {
   risks_.links.insert(risks_.links.end(), risks.links.begin(), risks.links.end());
   risks_.srlgs.insert(risks_.srlgs.end(), risks.srlgs.begin(), risks.srlgs.end());
+  risks_.routers.insert(risks_.routers.end(), risks.routers.begin(), risks.routers.end());
+  diverse_routers = risks_.routers;
   diverse_links = risks_.links;
   diverse_srlgs = risks_.srlgs;
 }
 
+bool TunnelQuery::shares_partner_router() const {
+  const std::span<const EdgeIndex> edges = tunnel_.active->edges;
+  return std::ranges::any_of(edges.first(edges.size() - 1), [this](EdgeIndex edge) {
+    return known_routers_.contains({ted_.get_graph().get_edge(edge).to, Diversity::kLink});
+  });
+}
+
+void TunnelQuery::require_node_diversity(std::span<const EdgeIndex> kept_edges) {
+  const auto get_far_end = [this](EdgeIndex edge) { return ted_.get_graph().get_edge(edge).to; };
+  std::ranges::copy_if(
+      preferably_diverse_routers_, std::back_inserter(risks_.routers),
+      [&](NodeIndex router) { return std::ranges::count(kept_edges, router, get_far_end) == 0; });
+  diverse_routers = risks_.routers;
+}
+
 void TunnelQuery::require_shorter_path(std::uint32_t gain_percent) {
+  require_node_diversity(tunnel_.active->edges);
   max_metric = compute_shorter_metric(ted_.measure_path(tunnel_.active->edges).metric, gain_percent);
 }
 
@@ -116,7 +138,12 @@ void TunnelQuery::require_diversity(const Lsp& lsp) {
   if (!must_be_diverse(tunnel_, demand_, lsp)) {
     return;
   }
+  const Diversity diversity = get_required_diversity(tunnel_, demand_, lsp);
   for (const EdgeIndex edge : lsp.edges) {
+    if (const NodeIndex router = ted_.get_graph().get_edge(edge).to;
+        edge != lsp.edges.back() && known_routers_.emplace(router, diversity).second) {
+      (diversity == Diversity::kNode ? risks_.routers : preferably_diverse_routers_).push_back(router);
+    }
     if (const LinkId link = ted_.get_graph().get_details(edge).link; known_links_.insert(link).second) {
       risks_.links.push_back(link);
     }
@@ -124,6 +151,8 @@ void TunnelQuery::require_diversity(const Lsp& lsp) {
                          [this](GroupId srlg) { return known_srlgs_.insert(srlg).second; });
   }
   diverse_links = risks_.links;
+  diverse_routers = risks_.routers;
+  preferably_diverse_routers = preferably_diverse_routers_;
   diverse_srlgs = risks_.srlgs;
 }
 
@@ -135,16 +164,16 @@ void TunnelQuery::add_diversity(std::span<const TunnelId> ignored) {
   }
 }
 
-// An attempt that is not diverse from an active LSP is the one to fail.
+// An attempt that is not diverse from an active or a standby LSP is the one to fail.
 void TunnelQuery::add_diversity_of_lsp(const Lsp& lsp, std::span<const TunnelId> ignored) {
-  const bool is_active = &lsp == tunnel_.find_lsp(LspRole::kActive);
+  const bool is_active = &lsp == tunnel_.find_lsp(LspRole::kActive) || &lsp == tunnel_.find_standby();
   const std::optional<LspId> swap_lsp =
       &lsp == tunnel_.find_lsp(LspRole::kReroute) ? tunnel_.reroute->swap_lsp : std::nullopt;
   for (const Tunnel* partner : find_partners()) {
     const bool swaps = partner->is_ready_to_swap(lsp.id) || (swap_lsp && swap_lsp->tunnel == partner->id);
     partner->for_each_lsp([&](const Lsp& other, LspRole role) {
       if (!std::ranges::binary_search(ignored, partner->id) &&
-          (role == LspRole::kActive ? !swaps : !is_active)) {
+          (role == LspRole::kActive ? !swaps : role == LspRole::kStandby || !is_active)) {
         require_diversity(other);
       }
     });

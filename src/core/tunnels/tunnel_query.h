@@ -33,11 +33,15 @@ class TunnelQuery : HeadEndPart, public PathQuery {
   void exclude_edges(std::span<const EdgeIndex> edges);
   void exclude_risks(const Risks& risks);
   [[nodiscard]] const Risks& get_risks() const { return risks_; }
+  // Whether the active LSP crosses one of preferably_diverse_routers.
+  [[nodiscard]] bool shares_partner_router() const;
+  // Turns the preference for node diversity into a requirement, except for the routers of `kept_edges`.
+  void require_node_diversity(std::span<const EdgeIndex> kept_edges = {});
   // Admits only the paths for which a reoptimization would leave the active LSP.
   void require_shorter_path(std::uint32_t gain_percent = kMinGainPercent);
 
   [[nodiscard]] std::vector<Tunnel*> find_partners() const;
-  // Excludes the links and SRLGs of `lsp`, which is a partner's, if it must be diverse from this tunnel.
+  // Excludes the risks of `lsp`, which is a partner's, if it must be diverse from this tunnel.
   void require_diversity(const Lsp& lsp);
   // The same for all LSPs of all partners but `ignored`, which is sorted.
   void add_diversity(std::span<const TunnelId> ignored = {});
@@ -52,11 +56,20 @@ class TunnelQuery : HeadEndPart, public PathQuery {
   Risks risks_;
   absl::flat_hash_set<LinkId> known_links_;
   absl::flat_hash_set<GroupId> known_srlgs_;
+  std::vector<NodeIndex> preferably_diverse_routers_;
+  absl::flat_hash_set<std::pair<NodeIndex, Diversity>> known_routers_;
 };
 
 // Whether a path for `demand` of `tunnel` must be diverse from the `lsp` of another tunnel.
 inline bool must_be_diverse(const Tunnel& tunnel, const Demand& demand, const Lsp& lsp) {
   return demand.diverse_from == lsp.id.tunnel || lsp.demand->diverse_from == tunnel.id;
+}
+
+// Requires must_be_diverse.
+inline Diversity get_required_diversity(const Tunnel& tunnel, const Demand& demand, const Lsp& lsp) {
+  return std::max(
+      demand.diverse_from == lsp.id.tunnel ? demand.spec.constraints.diversity : Diversity::kLink,
+      lsp.demand->diverse_from == tunnel.id ? lsp.demand->spec.constraints.diversity : Diversity::kLink);
 }
 
 }  // namespace pomona

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/paths/diverse_pair.h"
+
 namespace pomona {
 namespace {
 
@@ -223,6 +225,9 @@ void TunnelTable::publish_event(const Tunnel& tunnel, ChangeCause cause, const S
                                                               : std::vector<std::string>{},
                                                   .setup = trace,
                                                   .preemptor = reason ? reason->preemptor : std::nullopt});
+  if (const Lsp* standby = tunnel.find_ready_standby()) {
+    std::get<TunnelEvent>(context_.output.events.back()).standby_path = ted_.get_link_names(standby->edges);
+  }
 }
 
 TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) const {
@@ -241,6 +246,16 @@ TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) c
   } else {
     const LastPath& path = tunnel.state.find<tunnel_state::Down>()->last_path;
     view.last_path = path.link_names.empty() ? ted_.find_route_names(path.route) : path.link_names;
+  }
+  if (const Lsp* standby = tunnel.find_ready_standby()) {
+    view.standby_path = ted_.get_link_names(standby->edges);
+    view.standby_delay = ted_.measure_path(standby->edges).delay;
+  }
+  view.standby_reason = tunnel.make_standby_reason();
+  if (const Tunnel* partner = tunnel.saved->diverse_from ? find(*tunnel.saved->diverse_from) : nullptr;
+      partner != nullptr && partner->is_up() && tunnel.is_up()) {
+    view.achieved_diversity =
+        assess_diversity(ted_.get_graph(), tunnel.active->edges, partner->active->edges);
   }
   if (includes_history) {
     view.history = make_history(tunnel.transitions);

@@ -99,6 +99,10 @@ CommandCall make_call(const TraceTunnel& trace) {
   return {{"POST", make_tunnel_target(trace.name, "/trace")}, decode_result<TraceResult>};
 }
 
+CommandCall make_call(const SwitchTunnel& change) {
+  return {{"POST", make_tunnel_target(change.name, "/switch")}, decode_result<TunnelResult>};
+}
+
 CommandCall make_call(const ReoptimizeTunnels& /*command*/) {
   return {{"POST", "/v1/reoptimize"}, decode_done};
 }

@@ -1,0 +1,164 @@
+// The selection of the two paths of a protected tunnel. A restoration selects only one, and the standby
+// follows.
+#include "core/paths/path_check.h"
+#include "core/tunnels/path_selector.h"
+
+namespace pomona {
+namespace {
+
+EdgeList get_edges_or_none(const Lsp* lsp) {
+  return lsp != nullptr ? lsp->edges : EdgeList();
+}
+
+// Whether the request `setup` only lowers the bandwidth of a tunnel that is up.
+bool is_decrease(const Setup& setup) {
+  TunnelSpec spec = setup.demand->spec;
+  const Tunnel& tunnel = *setup.tunnel;
+  return tunnel.is_up() &&
+         std::exchange(spec.bandwidth_mbps, tunnel.saved->spec.bandwidth_mbps) <
+             tunnel.saved->spec.bandwidth_mbps &&
+         !needs_new_lsp(std::move(spec), tunnel.saved->spec);
+}
+
+}  // namespace
+
+bool PathSelector::needs_pair(const Setup& setup) {
+  if (!setup.demand->is_protected()) {
+    return false;
+  }
+  const bool has_standby = setup.tunnel->find_standby() != nullptr;
+  if (setup.kind == SetupKind::kRequest) {
+    return has_standby || !is_decrease(setup);
+  }
+  return setup.moves_standby ||
+         (has_standby && setup.is_move() && setup.get_policy().admission != PathAdmission::kSuggestion);
+}
+
+std::optional<SelectedPath> PathSelector::select_pair(const Setup& setup, AdmissionLevel level) const {
+  TunnelQuery query(*this, setup);
+  query.level = setup.is_optional() ? query.level : level;
+  query.honors_avoided = ted_.has_avoided_edges();
+  std::optional<EdgePair> pair = search_pair(setup, query);
+  if (!pair && std::exchange(query.honors_avoided, false) && !setup.is_optional()) {
+    pair = search_pair(setup, query);
+  }
+  if (!pair) {
+    return std::nullopt;
+  }
+  // A move signals only the paths that change. A request changes both LSPs.
+  const Tunnel& tunnel = *setup.tunnel;
+  const bool keeps_active =
+      setup.is_move() && setup.kind != SetupKind::kReplacement && pair->active == tunnel.active->edges;
+  if (setup.is_move() && pair->standby == get_edges_or_none(tunnel.find_standby())) {
+    return keeps_active ? std::nullopt
+                        : std::optional(make_selected(setup, std::move(pair->active), query.level));
+  }
+  SelectedPath path = make_selected(setup, std::move(pair->standby), query.level);
+  path.is_standby = true;
+  path.next_edges = keeps_active ? EdgeList() : std::move(pair->active);
+  return path;
+}
+
+// Only a reoptimization changes both paths if changing one suffices.
+std::optional<PathSelector::EdgePair> PathSelector::search_pair(const Setup& setup,
+                                                                const PathQuery& query) const {
+  const Tunnel& tunnel = *setup.tunnel;
+  const auto is_acceptable = [&](const EdgePair& pair) {
+    return setup.is_request() || is_acceptable_move(tunnel, setup.kind, pair);
+  };
+  const bool keeps_active = setup.is_request() || setup.moves_standby;
+  const EdgeList kept_edges =
+      get_edges_or_none(tunnel.find_lsp(keeps_active ? LspRole::kActive : LspRole::kStandby));
+  if (setup.kind != SetupKind::kReoptimization && !check_path(ted_.get_bandwidth(), query, kept_edges)) {
+    if (const std::optional<EdgeList> edges = search_counterpart(setup, query, kept_edges)) {
+      if (EdgePair pair = keeps_active ? EdgePair{kept_edges, *edges} : EdgePair{*edges, kept_edges};
+          is_acceptable(pair)) {
+        return pair;
+      }
+    }
+  }
+  if (std::optional<ProtectedPair> paths =
+          find_protected_pair(ted_.get_finder(), ted_.get_bandwidth(), query)) {
+    if (EdgePair pair{std::move(paths->active.edges), std::move(paths->standby.edges)}; is_acceptable(pair)) {
+      return pair;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<EdgeList> PathSelector::search_counterpart(const Setup& setup, const PathQuery& query,
+                                                         const EdgeList& kept_edges) const {
+  const BandwidthView& view = ted_.get_bandwidth();
+  const EdgeList suggestion = setup.is_request()
+                                  ? get_edges_or_none(setup.tunnel->find_standby())
+                                  : ted_.resolve_route(table_.get_own_id(), setup.suggested_route);
+  if (!check_path(view, query, suggestion) &&
+      assess_diversity(view.get_graph(), kept_edges, suggestion) == Diversity::kNode) {
+    return suggestion;
+  }
+  std::optional<Path> path = find_disjoint_path(ted_.get_finder(), view, query, kept_edges);
+  const auto is_unstable = [&](EdgeIndex edge) { return view.get_graph().get_edge(edge).is_unstable; };
+  if (path && std::ranges::any_of(path->edges, is_unstable)) {
+    PathQuery stable_query = query;
+    stable_query.level = AdmissionLevel::kUncongested;
+    path = find_disjoint_path(ted_.get_finder(), view, stable_query, kept_edges).value_or(*path);
+  }
+  return path ? std::optional(std::move(path->edges)) : std::nullopt;
+}
+
+// Drain moves and reoptimizations compare the active paths first, and then the standby paths.
+bool PathSelector::is_acceptable_move(const Tunnel& tunnel, SetupKind kind, const EdgePair& pair) const {
+  const EdgePair present{tunnel.active->edges, get_edges_or_none(tunnel.find_standby())};
+  const auto count_drains = [this](const EdgePair& paths) {
+    return std::pair(ted_.count_drained(paths.active), ted_.count_drained(paths.standby));
+  };
+  if (get_setup_policy(kind).failure_action != FailureAction::kKeepPath) {
+    return true;
+  }
+  if (kind == SetupKind::kDrainMove) {
+    return count_drains(pair) < count_drains(present);
+  }
+  if (count_drains(pair).first > count_drains(present).first) {
+    return false;
+  }
+  if (kind != SetupKind::kReoptimization) {
+    return true;
+  }
+  // The tunnel's credit admits the unstable links of its standby.
+  const auto is_new_unstable_edge = [&](EdgeIndex edge) {
+    return ted_.get_graph().get_edge(edge).is_unstable && std::ranges::count(present.active, edge) == 0;
+  };
+  const auto get_metric = [this](const EdgeList& edges) { return ted_.measure_path(edges).metric; };
+  const auto is_shorter = [&](const EdgeList& edges, const EdgeList& present_edges) {
+    return get_metric(edges) <= compute_shorter_metric(get_metric(present_edges), kMinGainPercent);
+  };
+  return std::ranges::none_of(pair.active, is_new_unstable_edge) &&
+         (is_shorter(pair.active, present.active) ||
+          (pair.active == present.active && is_shorter(pair.standby, present.standby)));
+}
+
+bool PathSelector::has_shorter_pair(const Tunnel& tunnel) const {
+  TunnelQuery query(*this, tunnel, *tunnel.saved);
+  query.add_diversity();
+  query.excluded_edges = {};
+  query.level = AdmissionLevel::kEmptyNetwork;
+  const std::optional<ProtectedPair> pair =
+      find_protected_pair(ted_.get_finder(), ted_.get_bandwidth(), query);
+  return pair && std::pair(pair->active.metric, pair->standby.metric) <
+                     std::pair(ted_.measure_path(tunnel.active->edges).metric,
+                               ted_.measure_path(tunnel.find_standby()->edges).metric);
+}
+
+Reason PathSelector::explain_missing_standby(const Setup& setup) const {
+  const TunnelQuery query(*this, setup);
+  return explain_missing_pair(ted_.get_finder(), ted_.get_bandwidth(), query, get_srlg_name_);
+}
+
+bool PathSelector::can_pair_ever_fit(const Tunnel& tunnel) const {
+  PathQuery query = make_path_query(ted_, *tunnel.saved);
+  query.level = AdmissionLevel::kEmptyNetwork;
+  query.allows_drained = true;
+  return find_protected_pair(ted_.get_finder(), ted_.get_bandwidth(), query).has_value();
+}
+
+}  // namespace pomona
