@@ -119,6 +119,8 @@ void add_workload_command(Application& application) {
       .add_option("--tunnels", generator.tunnel_count, "Initial tunnels (default: 200 for every 3 routers)")
       ->check(CLI::Range(1, 1'000'000).description(""))
       ->excludes(keep, file);
+  command.add_option("--protected", generator.protected_count, "Initial tunnels to give a standby path")
+      ->check(CLI::Range(0, 1'000'000).description(""));
   command.add_option("--fill", generator.fill_percent, "Percent that the tunnels reserve on busy links")
       ->check(CLI::Range(0.1, 1000.0).description(""))
       ->capture_default_str()

@@ -172,13 +172,13 @@ std::set<TunnelName> SimulatedSwitches::list_changed_tunnels(UnixTime time) cons
 
 std::vector<SimulatedSwitches::Mismatch> SimulatedSwitches::audit_tables() {
   std::vector<Mismatch> mismatches;
-  std::map<TunnelName, std::pair<std::size_t, std::size_t>> counts;  // Actual and expected.
+  EntryCounts counts;
   for (const auto& [router, state] : switches_) {
     if (!is_running(router)) {
       continue;
     }
     audit_mirror(router, mismatches);
-    audit_tunnels(router, mismatches);
+    audit_tunnels(router, mismatches, counts);
     for (const auto& [key, entry] : state.entries) {
       const auto links = key.first == 0 ? follow_labels(entry.tunnel) : std::nullopt;
       auto& [actual, expected] = counts[entry.tunnel];
@@ -223,10 +223,12 @@ void SimulatedSwitches::audit_mirror(const std::string& router, std::vector<Mism
   }
 }
 
-void SimulatedSwitches::audit_tunnels(const std::string& router, std::vector<Mismatch>& mismatches) {
+void SimulatedSwitches::audit_tunnels(const std::string& router, std::vector<Mismatch>& mismatches,
+                                      EntryCounts& counts) {
   const auto tunnels = query_routers(simulator_, &RouterAccess::fetch_tunnels, {&router, 1}).front();
   const auto& entries = switches_.at(router).entries;
   for (const TunnelView& tunnel : tunnels.value_or(std::vector<TunnelView>())) {
+    counts[{router, tunnel.name}].second += tunnel.standby_path.size();  // It has no entry at the head-end.
     const auto links = follow_labels({router, tunnel.name});
     if (tunnel.is_up && links != tunnel.path) {
       mismatches.push_back({{TunnelName{router, tunnel.name}},

@@ -58,8 +58,10 @@ class SimulatedSwitches {
   void set_entry(const std::string& router, const ForwardingEntry& entry);
   void erase_entry(const std::string& router, const EntryKey& key);
   void check_owner(const RouterLabel& label);
+  using EntryCounts = std::map<TunnelName, std::pair<std::size_t, std::size_t>>;  // Actual and expected.
+
   void audit_mirror(const std::string& router, std::vector<Mismatch>& mismatches);
-  void audit_tunnels(const std::string& router, std::vector<Mismatch>& mismatches);
+  void audit_tunnels(const std::string& router, std::vector<Mismatch>& mismatches, EntryCounts& counts);
 
   Simulator& simulator_;
   ViolationHandler handle_violation_;

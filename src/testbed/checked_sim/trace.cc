@@ -85,10 +85,12 @@ void Trace::write_event(const std::string& router, const Event& event) const {
   }
   const auto format_event = Overloaded{
       [&](const TunnelEvent& tunnel) {
-        return fmt::format("tunnel {}/{} {} by {}: {} Mbit/s, priority {}, revision {} [{}]", router,
-                           tunnel.name, get_enum_name(tunnel.state), get_enum_name(tunnel.cause),
-                           tunnel.bandwidth_mbps, tunnel.priority, tunnel.revision,
-                           fmt::join(tunnel.path, " "));
+        return fmt::format(
+            "tunnel {}/{} {} by {}: {} Mbit/s, priority {}, revision {} [{}]{}", router, tunnel.name,
+            get_enum_name(tunnel.state), get_enum_name(tunnel.cause), tunnel.bandwidth_mbps, tunnel.priority,
+            tunnel.revision, fmt::join(tunnel.path, " "),
+            tunnel.standby_path.empty() ? ""
+                                        : fmt::format(", standby [{}]", fmt::join(tunnel.standby_path, " ")));
       },
       [&](const LedgerEvent& ledger) {
         return fmt::format("ledger {} reserves {} for {}: {} of {}", get_link_name(ledger.link),

@@ -248,7 +248,10 @@ void CutRecorder::record_setups_in_flight(OpenCut& cut) const {
   for (DirectionIndex direction = 0; direction < graph_.get_direction_count(); ++direction) {
     for (const auto& [id, reserved_mbps] : mirror.get_direction(direction).reservations) {
       const verify::MirroredTunnel* tunnel = mirror.find_tunnel(id);
-      const bool is_on_path = tunnel != nullptr && std::ranges::count(tunnel->path, direction) > 0;
+      const bool is_on_path =
+          tunnel != nullptr &&
+          std::ranges::count(tunnel->path, direction) + std::ranges::count(tunnel->standby_path, direction) >
+              0;
       if (const Mbps extra_mbps = reserved_mbps - (is_on_path ? tunnel->bandwidth_mbps : 0); extra_mbps > 0) {
         cut.setups_in_flight[id].emplace_back(direction, extra_mbps);
       }
@@ -286,7 +289,11 @@ void CutRecorder::handle_tunnel_event(UnixTime time, OpenCut& cut, verify::Route
   const auto affected = cut.affected.find(id);
   if (affected == cut.affected.end()) {
     if (const auto setup = cut.setups_in_flight.find(id); setup != cut.setups_in_flight.end()) {
-      std::erase_if(setup->second, [&](const auto& hop) { return std::ranges::count(path, hop.first) > 0; });
+      const verify::Path standby_path =
+          graph_.resolve_path(router, event.standby_path).value_or(verify::Path());
+      std::erase_if(setup->second, [&](const auto& hop) {
+        return std::ranges::count(path, hop.first) + std::ranges::count(standby_path, hop.first) > 0;
+      });
     }
     return;
   }

@@ -36,6 +36,9 @@ class Exploration {
     if (seed_class == 2 || seed_class == 5) {
       add_frequent_disturbance([this] { faults_.disturb_datagrams(); });
     }
+    if (seed_class == 2 || seed_class == 4 || seed_class == 5) {
+      requests_.enable_protection(seed);
+    }
     // Some seeds begin while the routers are still starting.
     if (random_.draw_chance(0.8)) {
       network_.check_startup();

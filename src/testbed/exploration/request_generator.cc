@@ -24,6 +24,14 @@ RequestGenerator::RequestGenerator(CheckedSimulator& network, Random& random, La
   }
 }
 
+void RequestGenerator::enable_protection(std::uint64_t seed) {
+  protection_probability_ = protection_random_.emplace(~seed).draw_element(std::array{0.0, 0.2, 0.5, 0.9});
+}
+
+bool RequestGenerator::draw_protection_chance(double factor) {
+  return protection_random_ && protection_random_->draw_chance(factor * protection_probability_);
+}
+
 void RequestGenerator::submit_burst() {
   for (const TunnelName& tunnel : tunnels_) {
     if (random_.draw_chance(0.7)) {
@@ -81,6 +89,10 @@ TunnelSpec RequestGenerator::draw_spec(const TunnelName& tunnel) {
     }
   }
   spec.constraints = draw_constraints(tunnel, spec.tail_end);
+  spec.protection = draw_protection_chance() ? Protection::kStandby : Protection::kNone;
+  if (!spec.constraints.diverse_from.empty() && draw_protection_chance()) {
+    spec.constraints.diversity = Diversity::kNode;
+  }
   return spec;
 }
 
@@ -139,6 +151,7 @@ TunnelPatch RequestGenerator::draw_patch(const TunnelName& tunnel) {
   draw_field(patch.explicit_hops, spec.constraints.explicit_hops);
   draw_field(patch.diverse_from, spec.constraints.diverse_from);
   draw_field(patch.description, spec.description);
+  patch.protection = draw_protection_chance(0.5) ? std::optional(spec.protection) : std::nullopt;
   patch.prefixes = patch.description ? std::optional(spec.prefixes) : std::nullopt;
   return patch;
 }
@@ -149,6 +162,9 @@ Command RequestGenerator::draw_command(const TunnelName& tunnel) {
     expected_revision = known_tunnels_.at(tunnel).revision;
   }
   const std::size_t percentile = random_.draw_index(100);
+  if (draw_protection_chance(0.1)) {
+    return SwitchTunnel{tunnel.name};
+  }
   if (percentile < 40) {
     return PutTunnel{tunnel.name, draw_spec(tunnel), expected_revision};
   }

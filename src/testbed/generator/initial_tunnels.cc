@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
+#include "verify/checks/path_search.h"
+
 namespace pomona {
 namespace {
 
@@ -56,6 +60,30 @@ std::vector<TunnelRequest> generate_tunnels(const verify::NetworkGraph& graph, s
         std::clamp<Mbps>(std::llround(sizes[index] * mbps_per_size), 1, kMaxMbps);
   }
   return tunnels;
+}
+
+std::size_t protect_tunnels(const verify::NetworkGraph& graph, std::size_t count,
+                            std::span<TunnelRequest> tunnels, Random& random) {
+  std::vector<std::size_t> indexes(tunnels.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::size_t protected_count = 0;
+  for (; protected_count < count && !indexes.empty(); indexes.pop_back()) {
+    std::swap(indexes[random.draw_index(indexes.size())], indexes.back());
+    TunnelSpec& spec = tunnels[indexes.back()].spec;
+    const auto head_end = graph.find_router(tunnels[indexes.back()].head_end);
+    const auto tail_end = graph.find_router(spec.tail_end);
+    const auto has_capacity = [&](verify::DirectionIndex direction) {
+      return graph.get_direction(direction).reservable_mbps >= spec.bandwidth_mbps;
+    };
+    const auto path = head_end && tail_end
+                          ? find_path(graph, *head_end, *tail_end, spec.constraints, has_capacity)
+                          : std::nullopt;
+    if (path && find_standby_path(graph, *path, spec.constraints, has_capacity)) {
+      spec.protection = Protection::kStandby;
+      ++protected_count;
+    }
+  }
+  return protected_count;
 }
 
 }  // namespace pomona

@@ -12,4 +12,9 @@ namespace pomona {
 std::vector<TunnelRequest> generate_tunnels(const verify::NetworkGraph& graph, std::size_t tunnel_count,
                                             double fill_percent, Random& random);
 
+// Gives `count` random tunnels a standby path, among those whose shortest path leaves one in an empty
+// network. Returns the number of tunnels that it has protected.
+std::size_t protect_tunnels(const verify::NetworkGraph& graph, std::size_t count,
+                            std::span<TunnelRequest> tunnels, Random& random);
+
 }  // namespace pomona

@@ -191,6 +191,13 @@ tl::expected<Workload, std::string> generate_workload(Topology topology, std::ve
     tunnels =
         generate_tunnels(graph, options.tunnel_count.value_or(default_count), options.fill_percent, random);
   }
+  // Its own generator leaves the events as they are without protection.
+  Random protection_random(options.seed);
+  if (const std::size_t count = protect_tunnels(graph, options.protected_count, tunnels, protection_random);
+      count < options.protected_count) {
+    return tl::unexpected(
+        fmt::format("only {} tunnels can have a standby path, not {}", count, options.protected_count));
+  }
   Timeline timeline(tunnels, random);
   PhaseWriter writer(graph, tunnels, options, timeline, random);
   Duration end = kFirstPhaseStart;

@@ -40,6 +40,7 @@ struct GeneratorOptions {
   std::vector<AnyPhase> phases{Phase::kCut, Phase::kCut, Phase::kSilentCut, Phase::kBurst};
 
   std::optional<std::size_t> tunnel_count;  // Default: 200 for every 3 routers.
+  std::size_t protected_count = 0;          // See protect_tunnels.
   double fill_percent = 50;                 // See generate_tunnels.
   std::optional<double> churn_per_s;        // Default: 1 for every 2,000 tunnels, and at least 2.
 

@@ -38,7 +38,8 @@ bool matches_tunnel(const NetworkMirror& mirror, RouterIndex head_end, const Tun
   const NetworkGraph& graph = mirror.get_graph();
   const MirroredTunnel* tunnel = mirror.find_tunnel(graph.get_tunnel_id(head_end, view.name));
   return tunnel != nullptr && tunnel->bandwidth_mbps == view.spec.bandwidth_mbps &&
-         tunnel->path == graph.resolve_path(head_end, view.path);
+         tunnel->path == graph.resolve_path(head_end, view.path) &&
+         tunnel->standby_path == graph.resolve_path(head_end, view.standby_path);
 }
 
 }  // namespace

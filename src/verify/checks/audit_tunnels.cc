@@ -83,8 +83,14 @@ class TunnelAudit {
     } else if (!view.reason) {
       add_violation(kSavedRequests, "down without a reason");
     }
+    Path standby_path = graph_.resolve_path(head_end, view.standby_path).value_or(Path());
+    if (const auto error = find_standby_error(view, path, standby_path)) {
+      add_violation(kConstraints, *error);
+    }
     const TunnelId id = graph_.get_tunnel_id(head_end, view.name);
-    for (const DirectionIndex direction : path) {
+    Path reserved_directions = path;
+    std::ranges::copy(standby_path, std::back_inserter(reserved_directions));
+    for (const DirectionIndex direction : reserved_directions) {
       if (const auto error = claim_reservation(direction, id, view)) {
         add_violation(kUpMeansUp, fmt::format("up at revision {}, but {} {}", view.revision,
                                               graph_.format_direction(direction), *error));
@@ -99,8 +105,26 @@ class TunnelAudit {
     if (const auto tail_end = graph_.find_router(view.spec.tail_end);
         tail_end && view.is_up != path.empty()) {
       tunnels_.push_back({view.name, head_end, *tail_end, view.spec.bandwidth_mbps, view.spec.priority,
-                          view.spec.constraints, std::move(path)});
+                          view.spec.constraints, std::move(path), std::move(standby_path)});
     }
+  }
+
+  [[nodiscard]] std::optional<std::string> find_standby_error(const TunnelView& view, const Path& path,
+                                                              const Path& standby_path) const {
+    const bool needs_standby = view.is_up && view.spec.protection == Protection::kStandby;
+    if (view.standby_path.empty()) {
+      return needs_standby && !view.standby_reason ? std::optional("no standby path, and no reason")
+                                                   : std::nullopt;
+    }
+    if (!needs_standby) {
+      return "has a standby path, but is down or unprotected";
+    }
+    if (const auto error = find_path_error(graph_, standby_path, view.spec)) {
+      return "its standby: " + *error;
+    }
+    return are_diverse(graph_, path, standby_path, Diversity::kNode)
+               ? std::nullopt
+               : std::optional("its two paths share a link, an SRLG or a transit router");
   }
 
   // Returns what is wrong with the hop. An owner that did not answer is reported elsewhere.
@@ -125,14 +149,17 @@ class TunnelAudit {
   void check_diversity(const TunnelSet& set) {
     for (std::size_t index = 0; index < tunnels_.size(); ++index) {
       for (const std::size_t partner : set.get_partners(index)) {
-        if (index < partner && std::ranges::any_of(
-                                   tunnels_[index].path,
-                                   [&](DirectionIndex direction) {
-                                     return shares_risk(graph_, direction, tunnels_[partner].path);
-                                   })) {
-          log_.add_violation(kConstraints,
-                             fmt::format("{} and {} must be diverse, but share a link or an SRLG",
-                                         format_tunnel(index), format_tunnel(partner)));
+        const Diversity diversity = set.get_required_diversity(index, partner);
+        const auto is_diverse = [&](const Path& path) {
+          return are_diverse(graph_, path, tunnels_[partner].path, diversity) &&
+                 are_diverse(graph_, path, tunnels_[partner].standby_path, diversity);
+        };
+        if (index < partner &&
+            (!is_diverse(tunnels_[index].path) || !is_diverse(tunnels_[index].standby_path))) {
+          log_.add_violation(
+              kConstraints,
+              fmt::format("{} and {} must be diverse, but share {}a link or an SRLG", format_tunnel(index),
+                          format_tunnel(partner), diversity == Diversity::kNode ? "a transit router, " : ""));
         }
       }
     }

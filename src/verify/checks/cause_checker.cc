@@ -69,6 +69,9 @@ void CauseChecker::handle_tunnel_event(UnixTime time, RouterIndex router, const 
     return;
   }
   const MirroredTunnel* tunnel = mirror_.find_tunnel(id);
+  if (tunnel != nullptr && !tunnel->standby_path.empty() && event.standby_path.empty()) {
+    check_standby_loss(time, *tunnel, event);
+  }
   const bool is_outage = mirror_.is_outage(id, event);
   std::function<bool()> is_explained;
   if (event.cause != ChangeCause::kRequest && is_outage) {
@@ -86,6 +89,27 @@ void CauseChecker::handle_tunnel_event(UnixTime time, RouterIndex router, const 
                    log_.add_violation(kLiveness,
                                       fmt::format("nothing explains that {} lost its path by {}",
                                                   graph_.format_tunnel(router, name), get_enum_name(cause)),
+                                      time);
+                 }});
+}
+
+// A standby takes over unless it has failed too, and by itself it is lost only like any other path.
+void CauseChecker::check_standby_loss(UnixTime time, const MirroredTunnel& tunnel, const TunnelEvent& event) {
+  const bool has_not_switched = event.state == TunnelState::kDown && event.cause != ChangeCause::kRequest &&
+                                event.cause != ChangeCause::kConstraintViolation;
+  if (!has_not_switched && event.cause != ChangeCause::kStandby) {
+    return;
+  }
+  const MirroredTunnel standby{.priority = tunnel.priority, .path = tunnel.standby_path};
+  const auto is_explained = [=, this] {
+    return may_lose_path(time, standby, ChangeCause::kLinkFailure) ||
+           (!has_not_switched && (may_lose_path(time, standby, ChangeCause::kPreemption) ||
+                                  may_lose_path(time, standby, ChangeCause::kConstraintViolation)));
+  };
+  require_cause({time, is_explained, [=, this, name = graph_.format_tunnel(tunnel.head_end, tunnel.name)] {
+                   log_.add_violation(kLiveness,
+                                      fmt::format("nothing explains that {} {} its standby path", name,
+                                                  has_not_switched ? "went down despite" : "lost"),
                                       time);
                  }});
 }

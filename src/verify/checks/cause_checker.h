@@ -61,6 +61,7 @@ class CauseChecker {
 
   // A skewed clock may date an effect before its cause, so the verdict waits for the timestamp tolerance.
   void require_cause(Suspicion suspicion);
+  void check_standby_loss(UnixTime time, const MirroredTunnel& tunnel, const TunnelEvent& event);
   [[nodiscard]] bool may_lose_path(UnixTime time, const MirroredTunnel& tunnel, ChangeCause cause) const;
   [[nodiscard]] bool may_lose_new_path(TunnelId tunnel, Priority priority) const;
   [[nodiscard]] std::set<DirectionIndex> list_write_directions(TunnelId tunnel) const;

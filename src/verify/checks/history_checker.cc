@@ -13,6 +13,7 @@ HistoryChecker::HistoryChecker(const NetworkGraph& graph, const CheckerOptions& 
       mirror_(graph),
       exemptions_(mirror_, options_),
       paths_(mirror_, options_, log),
+      standby_paths_(mirror_, options_, log, &MirroredTunnel::standby_path),
       requests_(mirror_, exemptions_, options_, log),
       causes_(mirror_, exemptions_, options_, log),
       drains_(options_) {}
@@ -50,6 +51,7 @@ void HistoryChecker::process_item(UnixTime time, const HistoryItem& item) {
 
 void HistoryChecker::advance_time(UnixTime time) {
   paths_.run_deadlines(time);
+  standby_paths_.run_deadlines(time);
   requests_.run_deadlines(time);
   causes_.run_deadlines(time);
   if (time > last_pair_move_time_) {
@@ -97,8 +99,8 @@ std::vector<RoutedTunnel> HistoryChecker::collect_tunnels(
   for (const TunnelId id : ids) {
     if (const MirroredTunnel* tunnel = mirror_.find_tunnel(id); tunnel != nullptr && !tunnel->path.empty()) {
       tunnels.push_back({tunnel->name, tunnel->head_end, graph_.get_direction(tunnel->path.back()).to,
-                         tunnel->bandwidth_mbps, tunnel->priority, get_constraints(id, *tunnel),
-                         tunnel->path});
+                         tunnel->bandwidth_mbps, tunnel->priority, get_constraints(id, *tunnel), tunnel->path,
+                         tunnel->standby_path});
     }
   }
   return tunnels;
@@ -133,6 +135,7 @@ void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, cons
     exemptions_.record_commit(graph_.get_router_name(router), event.revision);
   }
   if (event.state == TunnelState::kDeleted) {
+    standby_paths_.reset_tunnel(id);
     paths_.reset_tunnel(id);
     mirror_.remove_tunnel(id);
     return;
@@ -141,6 +144,7 @@ void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, cons
   check_preemption(time, router, event);
   findings_.outage_count += mirror_.is_outage(id, event) ? 1 : 0;
   MirroredTunnel tunnel{event.name, router, event.bandwidth_mbps, event.priority, event.cause, time};
+  tunnel.standby_path = graph_.resolve_path(router, event.standby_path).value_or(Path());
   if (event.state == TunnelState::kUp) {
     tunnel.path = graph_.resolve_path(router, event.path).value_or(Path());
     if (tunnel.path.empty()) {
@@ -156,12 +160,34 @@ void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, cons
       }
     }
   }
-  if (const MirroredTunnel* previous = mirror_.find_tunnel(id);
-      previous == nullptr || previous->path != tunnel.path) {
+  if (!event.standby_path.empty()) {
+    check_standby(time, id, tunnel);
+  }
+  const MirroredTunnel* previous = mirror_.find_tunnel(id);
+  if (previous == nullptr || previous->path != tunnel.path) {
     paths_.reset_tunnel(id);
+  }
+  if (previous == nullptr || previous->standby_path != tunnel.standby_path) {
+    standby_paths_.reset_tunnel(id);
   }
   mirror_.set_tunnel(id, std::move(tunnel));
   paths_.check_tunnel(time, id);
+  standby_paths_.check_tunnel(time, id);
+}
+
+void HistoryChecker::check_standby(UnixTime time, TunnelId id, const MirroredTunnel& tunnel) {
+  const Path& standby = tunnel.standby_path;
+  if (tunnel.path.empty() || standby.empty() ||
+      graph_.get_direction(standby.back()).to != graph_.get_direction(tunnel.path.back()).to ||
+      !are_diverse(graph_, tunnel.path, standby, Diversity::kNode)) {
+    log_.add_violation(
+        kConstraints,
+        fmt::format("the standby path of {} is not a diverse path between the ends of an active one",
+                    graph_.format_tunnel(tunnel.head_end, tunnel.name)),
+        time);
+  } else {
+    check_constraints(time, id, {.name = tunnel.name, .head_end = tunnel.head_end, .path = standby});
+  }
 }
 
 // The order of reservations at different routers decides, so this needs exact timestamps.
@@ -224,9 +250,12 @@ void HistoryChecker::handle_ledger_event(UnixTime time, RouterIndex router, cons
         time);
   }
   if (const MirroredTunnel* tunnel = mirror_.find_tunnel(event.tunnel);
-      event.bandwidth_mbps != previous_mbps && tunnel != nullptr &&
-      std::ranges::count(tunnel->path, *direction) > 0) {
-    paths_.check_tunnel(time, event.tunnel);
+      event.bandwidth_mbps != previous_mbps && tunnel != nullptr) {
+    if (std::ranges::count(tunnel->path, *direction) > 0) {
+      paths_.check_tunnel(time, event.tunnel);
+    } else if (std::ranges::count(tunnel->standby_path, *direction) > 0) {
+      standby_paths_.check_tunnel(time, event.tunnel);
+    }
   }
 }
 
@@ -256,6 +285,7 @@ void HistoryChecker::handle_actions(UnixTime time, const InjectedActions& entry)
   if (std::ranges::any_of(entry.actions, changes_topology)) {
     last_topology_input_ = time;
     paths_.check_after_faults(time);
+    standby_paths_.check_after_faults(time);
   }
 }
 
@@ -267,9 +297,11 @@ void HistoryChecker::handle_snapshot(UnixTime time, const TunnelsSnapshot& snaps
   mirror_.apply_snapshot(snapshot);
   for (const TunnelView& view : snapshot.tunnels) {
     const TunnelId id = graph_.get_tunnel_id(snapshot.router, view.name);
-    paths_.reset_tunnel(id);
-    paths_.check_tunnel(time, id);
-    check_diversity(time, id, view.spec.constraints.diverse_from);
+    for (PathChecker* checker : {&paths_, &standby_paths_}) {
+      checker->reset_tunnel(id);
+      checker->check_tunnel(time, id);
+    }
+    check_diversity(time, id, view.spec.constraints);
   }
 }
 
@@ -288,18 +320,23 @@ void HistoryChecker::apply_drain(UnixTime time, const SetDrain& command) {
   handle_actions(time, {.actions = {DrainAction{command.drain, command.is_drained}}});
 }
 
-void HistoryChecker::check_diversity(UnixTime time, TunnelId id, const std::string& partner_name) {
+void HistoryChecker::check_diversity(UnixTime time, TunnelId id, const Constraints& constraints) {
+  const std::string& partner_name = constraints.diverse_from;
   const MirroredTunnel& tunnel = *mirror_.find_tunnel(id);
   const MirroredTunnel* partner =
       partner_name.empty() ? nullptr
                            : mirror_.find_tunnel(graph_.get_tunnel_id(tunnel.head_end, partner_name));
-  if (partner != nullptr && std::ranges::any_of(tunnel.path, [&](DirectionIndex direction) {
-        return shares_risk(graph_, direction, partner->path);
-      })) {
-    log_.add_violation(kConstraints,
-                       fmt::format("{} shares a link or an SRLG with {}",
-                                   graph_.format_tunnel(tunnel.head_end, tunnel.name), partner_name),
-                       time);
+  const auto is_diverse = [&](const Path& path) {
+    return are_diverse(graph_, path, partner->path, constraints.diversity) &&
+           are_diverse(graph_, path, partner->standby_path, constraints.diversity);
+  };
+  if (partner != nullptr && (!is_diverse(tunnel.path) || !is_diverse(tunnel.standby_path))) {
+    log_.add_violation(
+        kConstraints,
+        fmt::format("{} shares {}a link or an SRLG with {}",
+                    graph_.format_tunnel(tunnel.head_end, tunnel.name),
+                    constraints.diversity == Diversity::kNode ? "a transit router, " : "", partner_name),
+        time);
   }
 }
 
@@ -317,7 +354,7 @@ void HistoryChecker::check_moved_pairs() {
       continue;
     }
     if (const auto specs = requests_.get_possible_specs(tunnel->head_end, id); specs.size() == 1) {
-      check_diversity(last_pair_move_time_, id, specs.front()->constraints.diverse_from);
+      check_diversity(last_pair_move_time_, id, specs.front()->constraints);
     }
   }
 }

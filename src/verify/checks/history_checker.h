@@ -59,10 +59,11 @@ class HistoryChecker {
   void handle_actions(UnixTime time, const InjectedActions& entry);
   void handle_snapshot(UnixTime time, const TunnelsSnapshot& snapshot);
   void check_constraints(UnixTime time, TunnelId id, const MirroredTunnel& tunnel);
+  void check_standby(UnixTime time, TunnelId id, const MirroredTunnel& tunnel);
   void check_preemption(UnixTime time, RouterIndex router, const TunnelEvent& event);
   void handle_reply(UnixTime time, const ClientReply& reply);
   void apply_drain(UnixTime time, const SetDrain& command);
-  void check_diversity(UnixTime time, TunnelId id, const std::string& partner_name);
+  void check_diversity(UnixTime time, TunnelId id, const Constraints& constraints);
   void check_moved_pairs();
   void check_digests(UnixTime time, const DigestSweep& sweep);
 
@@ -72,6 +73,7 @@ class HistoryChecker {
   NetworkMirror mirror_;
   Exemptions exemptions_;
   PathChecker paths_;
+  PathChecker standby_paths_;
   RequestChecker requests_;
   CauseChecker causes_;
   DrainChecker drains_;

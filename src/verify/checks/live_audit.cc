@@ -185,8 +185,10 @@ class LiveAuditor {
     if (const auto* tunnel = std::get_if<TunnelEvent>(&event); tunnel != nullptr &&
                                                                tunnel->state == pomona::TunnelState::kUp &&
                                                                tunnel->cause == ChangeCause::kRequest) {
-      for (const std::string& link : tunnel->path) {
-        written_hops_.emplace(make_tunnel_id(make_router_id(router), tunnel->name), make_link_id(link));
+      for (const auto* path : {&tunnel->path, &tunnel->standby_path}) {
+        for (const std::string& link : *path) {
+          written_hops_.emplace(make_tunnel_id(make_router_id(router), tunnel->name), make_link_id(link));
+        }
       }
     }
   }
@@ -271,6 +273,10 @@ class LiveAuditor {
         if (options_.requires_all_up && !view.is_up) {
           log.add_violation(kAllUp, fmt::format("{} is down: {}", graph.format_tunnel(router, view.name),
                                                 view.reason.value_or(Reason()).message));
+        } else if (options_.requires_all_up && view.standby_reason) {
+          log.add_violation(kAllUp,
+                            fmt::format("{} has no standby path: {}", graph.format_tunnel(router, view.name),
+                                        view.standby_reason->message));
         }
       }
     }

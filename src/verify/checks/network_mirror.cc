@@ -68,7 +68,8 @@ void NetworkMirror::apply_snapshot(const TunnelsSnapshot& snapshot) {
                 .priority = view.spec.priority,
                 .cause = ChangeCause::kStart,
                 .changed = view.path_changed,
-                .path = graph_.resolve_path(snapshot.router, view.path).value_or(Path())});
+                .path = graph_.resolve_path(snapshot.router, view.path).value_or(Path()),
+                .standby_path = graph_.resolve_path(snapshot.router, view.standby_path).value_or(Path())});
   }
 }
 

@@ -19,6 +19,7 @@ struct MirroredTunnel {
   ChangeCause cause = ChangeCause::kRequest;
   UnixTime changed;
   Path path;  // Empty while down.
+  Path standby_path;
 };
 
 struct MirroredDirection {

@@ -23,7 +23,7 @@ void PathChecker::check_after_faults(UnixTime time) {
   for (const auto& [id, tunnel] : mirror_.get_tunnels()) {
     // Testing the links first avoids a ledger lookup for each hop of the unaffected majority.
     if (mirror_.get_router(tunnel.head_end).state_changed == time ||
-        std::ranges::any_of(tunnel.path, [&](DirectionIndex direction) {
+        std::ranges::any_of(tunnel.*path_, [&](DirectionIndex direction) {
           return mirror_.get_link(get_link_index(direction)).live_changed == time;
         })) {
       check_tunnel(time, id);
@@ -81,7 +81,7 @@ void PathChecker::handle_expiry(UnixTime time, TunnelId id, Suspect& suspect) {
 std::optional<LateActions::FailureTime> PathChecker::find_failure_time(const MirroredTunnel& tunnel,
                                                                        UnixTime broken_since) const {
   LateActions::LinkTimes path;
-  for (const DirectionIndex direction : tunnel.path) {
+  for (const DirectionIndex direction : tunnel.*path_) {
     const LinkIndex link = get_link_index(direction);
     path.emplace(link, std::min(mirror_.get_link(link).live_changed, broken_since));
   }
@@ -90,7 +90,7 @@ std::optional<LateActions::FailureTime> PathChecker::find_failure_time(const Mir
 
 std::optional<PathChecker::Defect> PathChecker::find_defect(TunnelId id, UnixTime broken_since) const {
   const MirroredTunnel* tunnel = mirror_.find_tunnel(id);
-  if (tunnel == nullptr) {
+  if (tunnel == nullptr || (tunnel->*path_).empty()) {
     return std::nullopt;
   }
   const MirroredRouter& head_end = mirror_.get_router(tunnel->head_end);
@@ -98,7 +98,7 @@ std::optional<PathChecker::Defect> PathChecker::find_defect(TunnelId id, UnixTim
     return std::nullopt;
   }
   UnixTime last_failure;
-  for (const DirectionIndex direction : tunnel->path) {
+  for (const DirectionIndex direction : tunnel->*path_) {
     last_failure = std::max(last_failure, mirror_.get_link(get_link_index(direction)).last_failure);
     // A lost event may have been the loss of an adjacency.
     const UnixTime exact_after =
@@ -111,7 +111,7 @@ std::optional<PathChecker::Defect> PathChecker::find_defect(TunnelId id, UnixTim
       std::max(broken_since, std::min(last_failure, broken_since) + kRerouteDeadline);
 
   std::optional<Defect> earliest;
-  for (const DirectionIndex direction : tunnel->path) {
+  for (const DirectionIndex direction : tunnel->*path_) {
     const MirroredLink& link = mirror_.get_link(get_link_index(direction));
     const UnixTime owner_exact_after =
         mirror_.get_router(mirror_.get_graph().get_direction(direction).from).links_exact_after;
@@ -145,7 +145,8 @@ std::string PathChecker::format_defect(UnixTime time, TunnelId id, DirectionInde
       link.is_live ? fmt::format("reserves {} Mbit/s for it", mirror_.get_reservation(direction, id))
                    : fmt::format("failed {} ms ago", (time - std::max(link.live_changed, failure_time)) /
                                                          std::chrono::milliseconds(1));
-  return fmt::format("{} is reported up with {} Mbit/s, but {} {}",
+  return fmt::format("{}{} is reported up with {} Mbit/s, but {} {}",
+                     path_ == &MirroredTunnel::path ? "" : "the standby path of ",
                      graph.format_tunnel(tunnel.head_end, tunnel.name), tunnel.bandwidth_mbps,
                      graph.format_direction(direction), defect);
 }

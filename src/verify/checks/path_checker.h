@@ -13,9 +13,10 @@ namespace pomona::verify {
 // too, and a reaction between them has no verdict.
 class PathChecker {
  public:
-  // All arguments must outlive the checker.
-  PathChecker(const NetworkMirror& mirror, const CheckerOptions& options, ViolationLog& log)
-      : mirror_(mirror), options_(options), log_(log) {}
+  // The references must outlive the checker. It judges the member `path` of each tunnel.
+  PathChecker(const NetworkMirror& mirror, const CheckerOptions& options, ViolationLog& log,
+              Path MirroredTunnel::* path = &MirroredTunnel::path)
+      : mirror_(mirror), options_(options), log_(log), path_(path) {}
 
   void check_tunnel(UnixTime time, TunnelId id);
 
@@ -54,6 +55,7 @@ class PathChecker {
   const NetworkMirror& mirror_;
   const CheckerOptions& options_;
   ViolationLog& log_;
+  Path MirroredTunnel::* path_;
   absl::flat_hash_map<TunnelId, Suspect> suspects_;
   std::set<std::pair<UnixTime, TunnelId>> deadlines_;
 };

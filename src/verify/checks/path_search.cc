@@ -291,4 +291,27 @@ bool shares_risk(const NetworkGraph& graph, DirectionIndex direction, const Path
   });
 }
 
+bool is_transit_router(const NetworkGraph& graph, RouterIndex router, const Path& path) {
+  return std::ranges::any_of(path, [&](DirectionIndex direction) {
+    return direction != path.back() && graph.get_direction(direction).to == router;
+  });
+}
+
+bool are_diverse(const NetworkGraph& graph, const Path& first, const Path& second, Diversity diversity) {
+  return std::ranges::none_of(first, [&](DirectionIndex direction) {
+    return shares_risk(graph, direction, second) ||
+           (diversity == Diversity::kNode && direction != first.back() &&
+            is_transit_router(graph, graph.get_direction(direction).to, second));
+  });
+}
+
+std::optional<Path> find_standby_path(const NetworkGraph& graph, const Path& other,
+                                      const Constraints& constraints, DirectionFilter is_usable) {
+  return find_path(graph, graph.get_direction(other.front()).from, graph.get_direction(other.back()).to,
+                   constraints, [&](DirectionIndex direction) {
+                     return is_usable(direction) && !shares_risk(graph, direction, other) &&
+                            !is_transit_router(graph, graph.get_direction(direction).to, other);
+                   });
+}
+
 }  // namespace pomona::verify

@@ -38,4 +38,14 @@ std::optional<std::string> find_path_error(const NetworkGraph& graph, const Path
 // Returns whether the link of `direction` is on `path`, or shares an SRLG with one that is.
 bool shares_risk(const NetworkGraph& graph, DirectionIndex direction, const Path& path);
 
+// Returns whether `router` is on `path`, and is neither of its ends.
+bool is_transit_router(const NetworkGraph& graph, RouterIndex router, const Path& path);
+
+// Returns whether the paths share no link and no SRLG, and for Diversity::kNode no transit router.
+bool are_diverse(const NetworkGraph& graph, const Path& first, const Path& second, Diversity diversity);
+
+// Like find_path, for a path with Diversity::kNode from `other`, which has the same ends.
+std::optional<Path> find_standby_path(const NetworkGraph& graph, const Path& other,
+                                      const Constraints& constraints, DirectionFilter is_usable);
+
 }  // namespace pomona::verify

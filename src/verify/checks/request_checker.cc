@@ -352,10 +352,15 @@ bool RequestChecker::has_had_free_path(UnixTime time, RouterIndex head_end, cons
 bool RequestChecker::has_path(RouterIndex head_end, TunnelId id, const TunnelSpec& spec,
                               DirectionFilter is_usable) const {
   const auto tail_end = mirror_.get_graph().find_router(spec.tail_end);
-  return tail_end && !options_.allows_reconfiguration && !has_loose_hops(spec.constraints) &&
-         std::ranges::none_of(diverse_pairs_,
-                              [&](const auto& pair) { return pair.first == id || pair.second == id; }) &&
-         find_path(exemptions_.get_greatest_delay_graph(), head_end, *tail_end, spec.constraints, is_usable);
+  if (!tail_end || options_.allows_reconfiguration || has_loose_hops(spec.constraints) ||
+      std::ranges::any_of(diverse_pairs_,
+                          [&](const auto& pair) { return pair.first == id || pair.second == id; })) {
+    return false;
+  }
+  const NetworkGraph& graph = exemptions_.get_greatest_delay_graph();
+  const std::optional<Path> path = find_path(graph, head_end, *tail_end, spec.constraints, is_usable);
+  return path && (spec.protection == Protection::kNone ||
+                  find_standby_path(graph, *path, spec.constraints, is_usable));
 }
 
 std::string RequestChecker::format_call(const ClientCall& call) const {

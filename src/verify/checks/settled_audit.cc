@@ -18,7 +18,8 @@ std::vector<RoutedTunnel> list_up_tunnels(const NetworkGraph& graph, const Netwo
     for (const TunnelView& view : snapshot[router].get_tunnels()) {
       if (auto path = graph.resolve_path(router, view.path); path && !path->empty()) {
         tunnels.push_back({view.name, router, graph.get_direction(path->back()).to, view.spec.bandwidth_mbps,
-                           view.spec.priority, view.spec.constraints, std::move(*path)});
+                           view.spec.priority, view.spec.constraints, std::move(*path),
+                           graph.resolve_path(router, view.standby_path).value_or(Path())});
       }
     }
   }
@@ -26,9 +27,10 @@ std::vector<RoutedTunnel> list_up_tunnels(const NetworkGraph& graph, const Netwo
 }
 
 // A tunnel may stay on a drained link only if it has no other path while its diverse partners keep theirs.
+// Likewise, a protected tunnel may lack its standby, or keep it on a drained link, only if there is no other.
 // Those with loose hops are left out, because the reference search does not decide their case.
-void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
-                         const Exemptions& exemptions, ViolationLog& log) {
+void audit_unused_paths(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
+                        const Exemptions& exemptions, ViolationLog& log) {
   const ReportedLinks links(graph, snapshot);
   const auto is_drained = [&](DirectionIndex direction) {
     return links.is_up_at_both_ends(direction) &&
@@ -44,17 +46,36 @@ void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snaps
   };
   const std::vector<RoutedTunnel> tunnels = list_up_tunnels(graph, snapshot);
   const TunnelSet set(graph, tunnels);
+  std::set<std::pair<RouterIndex, std::string>> unprotected_names;
+  for (RouterIndex router = 0; router < snapshot.size(); ++router) {
+    for (const TunnelView& view : snapshot[router].get_tunnels()) {
+      if (view.standby_reason) {
+        unprotected_names.emplace(router, view.name);
+      }
+    }
+  }
   for (std::size_t index = 0; index < tunnels.size(); ++index) {
     const RoutedTunnel& tunnel = tunnels[index];
-    if (std::ranges::none_of(tunnel.path, is_drained) || has_loose_hops(tunnel.constraints)) {
+    if (has_loose_hops(tunnel.constraints)) {
       continue;
     }
     const auto is_usable = [&](DirectionIndex direction) {
       return (links.get_free_bandwidth(direction) >= tunnel.bandwidth_mbps ||
-              std::ranges::count(tunnel.path, direction) > 0) &&
+              std::ranges::count(tunnel.path, direction) +
+                      std::ranges::count(tunnel.standby_path, direction) >
+                  0) &&
              !touches_drain(direction, tunnel.tail_end);
     };
-    if (set.find_path(index, is_usable)) {
+    const auto is_usable_by_standby = [&](DirectionIndex direction) {
+      return is_usable(direction) && set.is_diverse_from_partners(index, direction);
+    };
+    if ((unprotected_names.contains({tunnel.head_end, tunnel.name}) ||
+         std::ranges::any_of(tunnel.standby_path, is_drained)) &&
+        find_standby_path(graph, tunnel.path, tunnel.constraints, is_usable_by_standby)) {
+      log.add_violation(kLiveness, fmt::format("{} has no undrained standby path although one has room",
+                                               graph.format_tunnel(tunnel.head_end, tunnel.name)));
+    }
+    if (std::ranges::any_of(tunnel.path, is_drained) && set.find_path(index, is_usable)) {
       log.add_violation(kLiveness, fmt::format("{} stays on a drained link although another path has room",
                                                graph.format_tunnel(tunnel.head_end, tunnel.name)));
     }
@@ -128,7 +149,7 @@ NetworkSnapshot audit_settled_network(const ObservedNetwork& network, const Audi
   }
   audit_statuses(network.access, checker, log);
   audit_snapshot(graph, snapshot, options, log);
-  audit_drained_links(graph, snapshot, checker.get_exemptions(), log);
+  audit_unused_paths(graph, snapshot, checker.get_exemptions(), log);
   return snapshot;
 }
 

@@ -37,13 +37,31 @@ std::span<const std::size_t> TunnelSet::get_partners(std::size_t index) const {
 
 std::optional<Path> TunnelSet::find_path(std::size_t index, DirectionFilter is_usable) const {
   const RoutedTunnel& tunnel = tunnels_[index];
-  const auto partners = get_partners(index);
-  return verify::find_path(
-      graph_, tunnel.head_end, tunnel.tail_end, tunnel.constraints, [&](DirectionIndex direction) {
-        return is_usable(direction) && std::ranges::none_of(partners, [&](std::size_t partner) {
-                 return shares_risk(graph_, direction, get_path(partner));
-               });
-      });
+  return verify::find_path(graph_, tunnel.head_end, tunnel.tail_end, tunnel.constraints,
+                           [&](DirectionIndex direction) {
+                             return is_usable(direction) && is_diverse_from_partners(index, direction);
+                           });
+}
+
+bool TunnelSet::is_diverse_from_partners(std::size_t index, DirectionIndex direction) const {
+  const RouterIndex router = graph_.get_direction(direction).to;
+  return std::ranges::none_of(get_partners(index), [&](std::size_t partner) {
+    const bool avoids_router =
+        router != tunnels_[index].tail_end && get_required_diversity(index, partner) == Diversity::kNode;
+    const auto is_shared = [&](const Path& path) {
+      return shares_risk(graph_, direction, path) ||
+             (avoids_router && is_transit_router(graph_, router, path));
+    };
+    return is_shared(get_path(partner)) || is_shared(tunnels_[partner].standby_path);
+  });
+}
+
+Diversity TunnelSet::get_required_diversity(std::size_t first, std::size_t second) const {
+  const auto get_requirement = [this](std::size_t own, std::size_t other) {
+    const Constraints& constraints = tunnels_[own].constraints;
+    return constraints.diverse_from == tunnels_[other].name ? constraints.diversity : Diversity::kLink;
+  };
+  return std::max(get_requirement(first, second), get_requirement(second, first));
 }
 
 }  // namespace pomona::verify

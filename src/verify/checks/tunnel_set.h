@@ -13,6 +13,7 @@ struct RoutedTunnel {
   Priority priority = kLowestPriority;
   Constraints constraints;
   Path path;  // Empty while down.
+  Path standby_path;
 };
 
 class TunnelSet {
@@ -28,6 +29,10 @@ class TunnelSet {
 
   // Returns the best path that meets all constraints of the tunnel, given the current paths of its partners.
   [[nodiscard]] std::optional<Path> find_path(std::size_t index, DirectionFilter is_usable) const;
+  // Returns whether a path of the tunnel may use `direction`, given those paths.
+  [[nodiscard]] bool is_diverse_from_partners(std::size_t index, DirectionIndex direction) const;
+  // Returns what the two partners must not share.
+  [[nodiscard]] Diversity get_required_diversity(std::size_t first, std::size_t second) const;
 
  private:
   const NetworkGraph& graph_;
