@@ -127,6 +127,7 @@ paths:
                 required: [path, metric, path_delay_us, needs_preemption]
                 properties:
                   path: {$ref: "#/components/schemas/Names"}
+                  standby_path: {$ref: "#/components/schemas/Names"}
                   metric: {type: integer}
                   path_delay_us: {type: integer}
                   needs_preemption: {type: boolean}
@@ -161,6 +162,24 @@ paths:
                         in_label: {type: integer, description: 0 at the head-end.}
                         out_link: {type: string, description: Empty at the last router.}
                         out_label: {type: integer, description: 0 at the last router.}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tunnels/{name}/switch:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: switchTunnel
+      summary: Exchange the active and the standby path
+      description: A repeat exchanges them again. No reoptimization reverts the choice until /v1/reoptimize is called.
+      responses:
+        "200":
+          description: The tunnel on its former standby path.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tunnel"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -711,6 +730,7 @@ components:
       additionalProperties: false
       properties:
         path: {type: array, maxItems: 255, items: {type: string}, description: The links to try first.}
+        standby_path: {type: array, maxItems: 255, items: {type: string}, description: The same for the standby path.}
         moves_unchanged: {type: boolean, description: Moves a tunnel that is saved with the same fields to path.}
         hold_down: {type: boolean, description: Saves the tunnel and keeps it down for 10 s.}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
@@ -736,7 +756,15 @@ components:
              unconfirmed]
     Cause:
       enum: [request, start, link_failure, preemption, restoration, congestion, drain, capacity_change,
-             reoptimization, diversity, constraint_violation, unconfirmed]
+             reoptimization, diversity, constraint_violation, unconfirmed, standby, switchover]
+
+    Reason:
+      type: [object, "null"]
+      required: [code, message, blocking_links]
+      properties:
+        code: {$ref: "#/components/schemas/ReasonCode"}
+        message: {type: string}
+        blocking_links: {$ref: "#/components/schemas/BlockingLinks"}
 
     TunnelFields:
       type: object
@@ -770,6 +798,12 @@ components:
         diverse_from:
           type: string
           description: A tunnel of the same head-end with which to share no link and no SRLG, or empty.
+        diversity:
+          enum: [link, node]
+          description: "node: also share no transit router with the tunnel in diverse_from. Default: link, which avoids them if it can."
+        protection:
+          enum: [none, standby]
+          description: "standby: reserve a second path that shares no link, SRLG or transit router. Default: none."
         description: {type: string, description: Free text of at most 1024 bytes.}
         customer: {type: string, description: "Free text of at most 256 bytes, by which lists and reports filter."}
 
@@ -805,14 +839,11 @@ components:
         last_path: {$ref: "#/components/schemas/Names", description: "While down, the path that it had last."}
         path_delay_us: {type: integer}
         path_changed_unix_us: {$ref: "#/components/schemas/UnixTime"}
-        reason:
-          type: [object, "null"]
-          description: Why the tunnel is down.
-          required: [code, message, blocking_links]
-          properties:
-            code: {$ref: "#/components/schemas/ReasonCode"}
-            message: {type: string}
-            blocking_links: {$ref: "#/components/schemas/BlockingLinks"}
+        reason: {$ref: "#/components/schemas/Reason", description: Why the tunnel is down.}
+        standby_path: {$ref: "#/components/schemas/Names", description: Empty unless it can take over at once.}
+        standby_delay_us: {type: integer}
+        standby_reason: {$ref: "#/components/schemas/Reason", description: Why a protected tunnel that is up has no standby path.}
+        achieved_diversity: {enum: [link, node, null], description: "From the tunnel in diverse_from, while both are up."}
         history:
           type: array
           description: Oldest first, and bounded. Lists leave it empty.
@@ -1080,6 +1111,7 @@ components:
         reachable_router_count: {type: integer}
         up_tunnel_count: {type: integer}
         down_tunnel_count: {type: integer}
+        missing_standby_count: {type: integer, description: Protected tunnels without a standby path.}
         has_unadvertised_changes: {type: boolean, description: An own record waits for its pacing timer.}
         configuration_error: {type: string, description: Why the last reload failed. Empty if the router runs its file.}
         api_certificate_expiry_unix_us: {$ref: "#/components/schemas/UnixTime"}
@@ -1155,6 +1187,7 @@ components:
             priority: {$ref: "#/components/schemas/Priority"}
             revision: {type: integer}
             path: {$ref: "#/components/schemas/Names"}
+            standby_path: {$ref: "#/components/schemas/Names"}
             preemptor: {$ref: "#/components/schemas/TunnelName"}
             setup:
               type: object

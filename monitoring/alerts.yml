@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "Down tunnels of {{ $labels.instance }}: {{ $value }}"
 
+      - alert: PomonaStandbyMissing
+        expr: pomona_tunnels_without_standby > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Protected tunnels of {{ $labels.instance }} without a standby path: {{ $value }}"
+
       - alert: PomonaAdjacencyDown
         expr: pomona_link_up == 0
         for: 30s

@@ -14,6 +14,7 @@ FULL_COLOR = "ffe066"
 DOWN_COLOR = "ff4d6a"
 CONGESTED_COLOR = "ff8a3d"
 SELECTED_COLOR = "ffffff"
+STANDBY_COLOR = "5cc8ff"
 
 
 @pytest.fixture
@@ -98,6 +99,19 @@ def test_selected_tunnel_shows_its_path_history_and_reason(lab, page):
     page.follow_link("#details", "video")
     page.wait_for_text("#details", "Last path")
     page.wait_for_text("#details", "Reason" + lab.fetch("r0", "tunnels/video")["reason"]["code"])
+
+
+def test_protected_tunnel_shows_both_paths_or_why_it_has_one(lab, page):
+    lab.add_tunnel("r0", "bank", "r1", 1000, protection="standby")
+    search_for(page, "r0/bank")
+    page.wait_for_text("#details", "Standby path" + "r3_r0")
+    wait_until(lambda: min(page.count_pixels(SELECTED_COLOR), page.count_pixels(STANDBY_COLOR)) > 500)
+
+    lab.run("lab", "cut", "r2_r3")
+    page.wait_for_text("#details", "would share link r0_r1")
+    wait_until(lambda: page.count_pixels(STANDBY_COLOR) == 0)
+    page.follow_link("#overview", "1 missing")
+    page.wait_for_text("#details", "Matching tunnels" + "r0/bank")
 
 
 def test_description_stays_text(lab, page):

@@ -55,6 +55,18 @@ tests:
           - exp_labels: {severity: critical, instance: r1, state: down}
             exp_annotations: {summary: "Down tunnels of r1: 3"}
 
+  - name: a standby path that stays missing
+    interval: 15s
+    input_series:
+      - {series: 'pomona_tunnels_without_standby{instance="r1"}', values: 2x6}
+      - {series: 'pomona_tunnels_without_standby{instance="r2"}', values: 0 0 0 40 40 0 0}
+    alert_rule_test:
+      - alertname: PomonaStandbyMissing
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: "Protected tunnels of r1 without a standby path: 2"}
+
   - name: an adjacency that stays down, and one that flaps between scrapes
     interval: 15s
     input_series:

@@ -11,7 +11,8 @@ TunnelBandwidths find_pending_tunnels(Application& application, const Drain& dra
                                       TunnelBandwidths tunnels, const ReportedNetwork& state,
                                       RouterErrors& unanswered) {
   for (const TunnelView& tunnel : state.tunnels) {
-    if (std::ranges::find_first_of(tunnel.path, scope.links) != tunnel.path.end()) {
+    if (std::ranges::find_first_of(tunnel.path, scope.links) != tunnel.path.end() ||
+        std::ranges::find_first_of(tunnel.standby_path, scope.links) != tunnel.standby_path.end()) {
       tunnels.erase({tunnel.head_end, tunnel.name});
     }
   }

@@ -20,6 +20,7 @@ void print_router_status(const Json& status) {
                         {"Reachable routers", "/reachable_router_count"},
                         {"Tunnels up", "/up_tunnel_count"},
                         {"Tunnels down", "/down_tunnel_count"},
+                        {"Without standby", "/missing_standby_count"},
                         {"Drains", "/drains"},
                         {"Database digest", "/database_digest"},
                         {"Topology digest", "/topology_digest"},
@@ -54,6 +55,7 @@ void print_network_status(const Json& document) {
                                     {"Link directions down", "/down_link_count"},
                                     {"Tunnels up", "/up_tunnel_count"},
                                     {"Tunnels down", "/down_tunnel_count"},
+                                    {"Without standby", "/missing_standby_count"},
                                     {"Drains", "/drain_count"},
                                     {"Distinct databases", "/database_count"}});
 }
@@ -80,6 +82,7 @@ ExitStatus show_status(Application& application, const std::string& router) {
     totals["down_link_count"] += status.link_count - status.up_link_count;
     totals["up_tunnel_count"] += status.up_tunnel_count;
     totals["down_tunnel_count"] += status.down_tunnel_count;
+    totals["missing_standby_count"] += status.missing_standby_count;
     drains.insert(status.drains.begin(), status.drains.end());
     digests.insert(status.database_digest);
   }

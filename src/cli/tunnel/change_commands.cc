@@ -47,6 +47,17 @@ ExitStatus delete_tunnel(Application& application, const TunnelCommandOptions& o
   return ExitStatus::kDone;
 }
 
+ExitStatus switch_tunnel(Application& application, const TunnelCommandOptions& options) {
+  const TunnelName tunnel = resolve_tunnel(application, options.reference, TunnelUse::kChange);
+  Reply reply = submit_command(application, tunnel.head_end, SwitchTunnel{tunnel.name});
+  if (!reply && reply.error().code == ErrorCode::kUnavailable) {
+    reply.error().message += "; a repeat may switch back, so first check with `pomona tunnel show`";
+  }
+  print_document(application.get_options().is_json, encode_reply(require_value(std::move(reply))),
+                 print_tunnel);
+  return ExitStatus::kDone;
+}
+
 ExitStatus reoptimize_tunnels(Application& application, const TunnelCommandOptions& options) {
   RouterErrors unanswered;
   const auto replies = query_routers(application, select_routers(application, options.head_end),
@@ -94,6 +105,9 @@ void add_tunnel_change_commands(Application& application) {
   CLI::App& deletion = add_command("delete", "Delete a tunnel", delete_tunnel);
   add_tunnel_argument(deletion, options->reference);
   add_revision_option(deletion, *options);
+
+  add_tunnel_argument(add_command("switch", "Exchange the active and the standby path", switch_tunnel),
+                      options->reference);
 
   add_command("reoptimize", "Move tunnels to better paths, make-before-break", reoptimize_tunnels)
       .add_option("HEAD_END", options->head_end, "Default: every router");

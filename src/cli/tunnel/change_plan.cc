@@ -255,7 +255,8 @@ class ChangePlanner {
   // A row that names a new partner must wait for it.
   bool can_keep_path(const TunnelRequest& request, const TunnelSpec& saved) {
     const Constraints& constraints = request.spec.constraints;
-    if (request.spec.tail_end != saved.tail_end ||
+    if (request.spec.tail_end != saved.tail_end || request.spec.protection > saved.protection ||
+        constraints.diversity > saved.constraints.diversity ||
         (!constraints.diverse_from.empty() && constraints.diverse_from != saved.constraints.diverse_from)) {
       return false;
     }

@@ -24,6 +24,7 @@ struct ChangeOptions {
   // gone. In a table that a person wrote, such a name is a misspelling.
   bool is_backup = false;
   TunnelPaths paths;  // Those of a backup.
+  TunnelPaths standby_paths;
 };
 
 struct Submission {

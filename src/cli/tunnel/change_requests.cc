@@ -20,10 +20,15 @@ PutTunnel make_write_request(const ChangePlan& plan, const Submission& submissio
   PutTunnel request{tunnel.name, tunnel.spec, submission.expected_revision};
   if (submission.omits_partner) {
     request.spec.constraints.diverse_from.clear();
+    request.spec.constraints.diversity = Diversity::kLink;
   }
   if (options.is_backup) {
     const auto path = options.paths.find({tunnel.head_end, tunnel.name});
     request.restore = path == options.paths.end() ? RestoreOptions() : RestoreOptions{path->second};
+    if (const auto standby = options.standby_paths.find({tunnel.head_end, tunnel.name});
+        standby != options.standby_paths.end()) {
+      request.restore->standby_path = standby->second;
+    }
   }
   if (submission.holds_down) {
     request.restore = RestoreOptions{.hold_down = true};

@@ -97,6 +97,9 @@ Backup read_live_backup(Application& application, RouterErrors& unanswered) {
       if (tunnel.is_up) {
         backup.paths.emplace(TunnelName{head_end, tunnel.name}, std::move(tunnel.path));
       }
+      if (!tunnel.standby_path.empty()) {
+        backup.standby_paths.emplace(TunnelName{head_end, tunnel.name}, std::move(tunnel.standby_path));
+      }
       backup.tunnels.push_back({std::move(tunnel.name), head_end, std::move(tunnel.spec)});
     }
   }

@@ -31,7 +31,10 @@ std::vector<bool> check_pair_feasibility(const ReportedNetwork& network, std::sp
       query->level = AdmissionLevel::kPreempt;
       query->allows_drained = false;
     }
-    const bool has_pair = find_diverse_pair(finder, view, first_query.get(), second_query.get()).has_value();
+    const Diversity diversity =
+        std::max(first_view.spec.constraints.diversity, second_view.spec.constraints.diversity);
+    const bool has_pair =
+        find_diverse_pair(finder, view, first_query.get(), second_query.get(), diversity).has_value();
     for (const auto& [index, edges] : present_paths) {
       model.set_path(index, edges);
     }

@@ -20,6 +20,7 @@ struct TunnelFilter {
   std::string srlg;
   std::string router;
   std::string customer;
+  bool lacks_standby = false;
 };
 
 // The path of a listed tunnel must touch each of these sets.
@@ -46,11 +47,14 @@ LinkSets find_required_links(Application& application, const TunnelFilter& filte
 // A tunnel that is down matches by its last path, so a filter also finds the tunnels that a cut took down.
 bool matches_filter(const TunnelView& tunnel, const TunnelFilter& filter, const LinkSets& link_sets) {
   const auto is_touched = [&](const std::set<std::string>& links) {
-    return std::ranges::any_of(tunnel.is_up ? tunnel.path : tunnel.last_path,
-                               [&](const std::string& link) { return links.contains(link); });
+    const auto is_listed = [&](const std::string& link) { return links.contains(link); };
+    return std::ranges::any_of(tunnel.is_up ? tunnel.path : tunnel.last_path, is_listed) ||
+           std::ranges::any_of(tunnel.standby_path, is_listed);
   };
   return (filter.state.empty() || (filter.state == "up") == tunnel.is_up) &&
          (filter.tail_end.empty() || filter.tail_end == tunnel.spec.tail_end) &&
+         (!filter.lacks_standby ||
+          (tunnel.spec.protection == Protection::kStandby && tunnel.standby_path.empty())) &&
          matches_customer(filter.customer, tunnel.spec.customer) &&
          std::ranges::all_of(link_sets, is_touched);
 }
@@ -67,6 +71,9 @@ ExitStatus list_tunnels(Application& application, const TunnelFilter& filter) {
         Json& row = document["tunnels"].emplace_back(encode_json(tunnel));
         if (!tunnel.is_up && !application.get_options().is_json) {
           row.erase("path_delay_us");  // The table then shows "-" instead of a delay of 0.
+        }
+        if (tunnel.spec.protection == Protection::kStandby && !application.get_options().is_json) {
+          row["standby"] = tunnel.standby_path.empty() ? "missing" : "ready";
         }
       }
     }
@@ -86,6 +93,7 @@ ExitStatus list_tunnels(Application& application, const TunnelFilter& filter) {
                                      {"BANDWIDTH", "/bandwidth_mbps"},
                                      {"PRIORITY", "/priority"},
                                      {"STATE", "/state"},
+                                     {"STANDBY", "/standby", /*is_optional=*/true},
                                      {"REASON", "/reason/code"},
                                      {"DELAY", "/path_delay_us"},
                                      {"PATH", "/path"}});
@@ -126,7 +134,9 @@ void add_tunnel_query_commands(Application& application) {
   list.add_option("--from,--head-end", filter->head_end, "Only those that start here")->type_name("ROUTER");
   list.add_option("--to,--tail-end", filter->tail_end, "Only those that end here")->type_name("ROUTER");
   list.add_option("--customer", filter->customer, "Only those of this customer");
-  list.add_option("--link", filter->link, "Only those whose path, or last path, has this link")
+  list.add_flag("--without-standby", filter->lacks_standby,
+                "Only protected tunnels that have no standby path");
+  list.add_option("--link", filter->link, "Only those whose path, standby path or last path has this link")
       ->type_name("NAME");
   list.add_option("--srlg", filter->srlg, "The same for any link of this SRLG")->type_name("NAME");
   list.add_option("--router", filter->router, "The same for any link of this router")->type_name("NAME");

@@ -10,7 +10,7 @@ inline CLI::App& add_tunnel_group(Application& application) {
 }
 
 void add_tunnel_add_command(Application& application);
-// resize, set, delete and reoptimize
+// resize, set, delete, switch and reoptimize
 void add_tunnel_change_commands(Application& application);
 // list, show and trace
 void add_tunnel_query_commands(Application& application);

@@ -1,6 +1,6 @@
 #include "cli/tunnel/tunnel_options.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <boost/locale/encoding_utf.hpp>
 
@@ -70,6 +70,14 @@ Decoded<std::string> parse_optional_name(const std::string& text) {
   return text == kNone ? "" : text;
 }
 
+template <typename Enum>
+Decoded<Enum> parse_choice(const std::string& text) {
+  if (const std::optional<Enum> value = parse_enum<Enum>(text)) {
+    return *value;
+  }
+  return tl::unexpected(fmt::format("\"{:.80}\" is not {}", text, fmt::join(get_enum_names(Enum{}), " or ")));
+}
+
 // The conversion skips invalid bytes.
 Decoded<std::string> parse_free_text(const std::string& text) {
   if (boost::locale::conv::utf_to_utf<char>(text) != text) {
@@ -108,6 +116,13 @@ void add_tunnel_field_options(CLI::App& command, TunnelPatch& patch) {
   add_parsed_option(command, "--diverse-from", patch.diverse_from, parse_optional_name,
                     "Share no link and no SRLG with this tunnel of the same head-end")
       ->type_name("NAME");
+  add_parsed_option(command, "--diversity", patch.diversity, parse_choice<Diversity>,
+                    "node: also share no transit router with that tunnel; link (default): only if possible")
+      ->type_name("LEVEL");
+  add_parsed_option(
+      command, "--protection", patch.protection, parse_choice<Protection>,
+      "standby: reserve a second path that shares no link, SRLG or transit router; none (default)")
+      ->type_name("KIND");
   add_list_option(command, "--prefix,--prefixes", patch.prefixes, copy_text,
                   "Send the IPv4 traffic for these destinations into the tunnel")
       ->type_name("PREFIX");

@@ -15,6 +15,15 @@ void print_tunnel(const Json& tunnel) {
   for (Json& hop : fields["explicit_hops"]) {
     hop = format_explicit_hop({hop["router"], hop["strict"]});
   }
+  if (tunnel["protection"] == "none") {
+    fields.erase("protection");
+  }
+  if (tunnel["diverse_from"] == "") {
+    fields.erase("diversity");
+  }
+  if (tunnel["standby_path"].empty()) {
+    fields.erase("standby_delay_us");
+  }
   print_fields(fields, {{"Name", "/name"},
                         {"Head-end", "/head_end"},
                         {"Tail-end", "/tail_end"},
@@ -25,6 +34,10 @@ void print_tunnel(const Json& tunnel) {
                         {"Last path", "/last_path"},
                         {"Path delay", tunnel["path"].empty() ? "/path" : "/path_delay_us"},
                         {"Path changed", "/path_changed_unix_us"},
+                        {"Protection", "/protection"},
+                        {"Standby path", "/standby_path"},
+                        {"Standby delay", "/standby_delay_us"},
+                        {"No standby because", "/standby_reason/message"},
                         {"Bandwidth", "/bandwidth_mbps"},
                         {"Priority", "/priority"},
                         {"Max delay", "/max_delay_us"},
@@ -34,13 +47,17 @@ void print_tunnel(const Json& tunnel) {
                         {"Exclude SRLGs", "/exclude_srlgs"},
                         {"Explicit hops", "/explicit_hops"},
                         {"Diverse from", "/diverse_from"},
+                        {"Required diversity", "/diversity"},
+                        {"Achieved diversity", "/achieved_diversity"},
                         {"Prefixes", "/prefixes"},
                         {"Customer", "/customer"},
                         {"Description", "/description"},
                         {"Revision", "/revision"}});
-  if (!tunnel["reason"].is_null()) {
-    const Json& links = tunnel["reason"]["blocking_links"];
-    print_table_unless_empty(links, choose_blocking_link_columns(links));
+  for (const char* key : {"reason", "standby_reason"}) {
+    if (!tunnel[key].is_null()) {
+      const Json& links = tunnel[key]["blocking_links"];
+      print_table_unless_empty(links, choose_blocking_link_columns(links));
+    }
   }
   if (tunnel.contains("victims")) {
     print_table_unless_empty(tunnel["victims"], {{"HEAD-END", "/head_end"}, {"PREEMPTED TUNNEL", "/name"}});

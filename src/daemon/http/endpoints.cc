@@ -187,6 +187,10 @@ void trace_tunnel(const Call& call) {
   call.submit_command(TraceTunnel{call.get_name(kNameSegment)});
 }
 
+void switch_tunnel(const Call& call) {
+  call.submit_command(SwitchTunnel{call.get_name(kNameSegment)});
+}
+
 void submit_batch(const Call& call) {
   const BackgroundJob parse_batch = [call]() -> std::function<void()> {
     return std::bind_front(call.respond, make_batch_response(call.services.backend, call.request.body,
@@ -301,6 +305,7 @@ constexpr auto kEndpoints = std::to_array<Endpoint>({
     {"DELETE", {"v1", "tunnels", "*"}, Access::kAdmin, delete_tunnel, Cost::kHigh, {}, true},
     {"POST", {"v1", "tunnels", "*", "preview"}, Access::kReadOnly, preview_tunnel, Cost::kHigh},
     {"POST", {"v1", "tunnels", "*", "trace"}, Access::kReadOnly, trace_tunnel},
+    {"POST", {"v1", "tunnels", "*", "switch"}, Access::kAdmin, switch_tunnel},
     {"POST", {"v1", "tunnel-batches"}, Access::kAdmin, submit_batch, Cost::kHigh},
     {"POST", {"v1", "reoptimize"}, Access::kAdmin, reoptimize_tunnels, Cost::kHigh},
     {"GET", {"v1", "links"}, Access::kReadOnly, list_links, Cost::kSnapshot, {"reservations"}},

@@ -67,7 +67,9 @@ std::size_t EventBuffer::estimate_bytes(const Entry& entry) {
     return sizeof(Entry);
   }
   const std::size_t text_bytes = std::visit(
-      Overloaded{[](const TunnelEvent& event) { return event.name.size(); },
+      Overloaded{[](const TunnelEvent& event) {
+                   return event.name.size() + (event.standby_path.size() * sizeof(std::string));
+                 },
                  [](const LedgerEvent& /*event*/) { return std::size_t{0}; },
                  [](const AdjacencyEvent& event) { return event.link.size() + event.message.size(); },
                  [](const CongestionEvent& event) { return event.link.size(); },

@@ -64,6 +64,9 @@ void add_router_metrics(MetricSet& metrics, const StatusView& status, UnixTime s
   const std::string tunnels_help = "Saved tunnels of this head-end.";
   metrics.add_gauge("tunnels", tunnels_help, status.up_tunnel_count, {{"state", "up"}});
   metrics.add_gauge("tunnels", tunnels_help, status.down_tunnel_count, {{"state", "down"}});
+  metrics.add_gauge("tunnels_without_standby",
+                    "Protected tunnels of this head-end that have no standby path.",
+                    status.missing_standby_count);
   metrics.add_gauge("drains", "Drains that this router has saved.", status.drains.size());
   metrics.add_gauge("reachable_routers", "Routers in the database.", status.reachable_router_count);
   metrics.add_gauge("database_digest", "The first 48 bits of the digest of all records.",

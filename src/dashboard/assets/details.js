@@ -52,9 +52,9 @@ function describeBlockingLink({ link, from, constraint, ...bandwidths }, network
   return constraint === "max_delay" && direction ? `${constraint}: adds ${formatDelay(direction.delay_us)}` : constraint;
 }
 
-function createReasonElements({ code, message, blocking_links: blockingLinks }, network) {
+function createReasonElements({ code, message, blocking_links: blockingLinks }, network, title = "Reason") {
   return [
-    createElement("h3", {}, "Reason"),
+    createElement("h3", {}, title),
     createElement("p", {}, createText("down", code), ` ${message}`),
     ...createSection("Blocking links", blockingLinks, (link) => [
       createSelectionLink("link", link.link),
@@ -85,9 +85,14 @@ async function loadTunnel(reference, { network }, signal) {
   const isUp = tunnel.state === "up";
   const path = isUp ? tunnel.path : tunnel.last_path;
   const entryRouters = findEntryRouters(headEnd, path, network);
+  const standbyPath = tunnel.standby_path ?? [];
+  const standbyEntryRouters = findEntryRouters(headEnd, standbyPath, network);
+  const standbyText = standbyPath.length > 0
+    ? createText("up", `ready, ${formatDelay(tunnel.standby_delay_us)}`)
+    : createText("warning", "missing");
   const partner = tunnel.diverse_from && `${headEnd}/${tunnel.diverse_from}`;
   return {
-    highlight: { routers: [headEnd, tunnel.tail_end], links: path, isDashed: !isUp },
+    highlight: { routers: [headEnd, tunnel.tail_end], links: path, standbyLinks: standbyPath, isDashed: !isUp },
     elements: [
       createElement("p", { id: "description" }, tunnel.description ?? ""),
       createTable([
@@ -96,11 +101,15 @@ async function loadTunnel(reference, { network }, signal) {
         ["Tail-end", createSelectionLink("router", tunnel.tail_end)],
         ["Bandwidth", `${formatBandwidth(tunnel.bandwidth_mbps)} at priority ${tunnel.priority}`],
         ...(isUp ? [["Delay", formatDelay(tunnel.path_delay_us)]] : []),
+        ...(tunnel.protection === "standby" ? [["Standby", standbyText]] : []),
         ...(Number.isFinite(tunnel.max_delay_us) ? [["Delay bound", formatDelay(tunnel.max_delay_us)]] : []),
         ...(partner ? [["Diverse from", createSelectionLink("tunnel", partner)]] : []),
+        ...(tunnel.achieved_diversity ? [["Diversity", tunnel.achieved_diversity]] : []),
       ]),
       ...(tunnel.reason ? createReasonElements(tunnel.reason, network) : []),
       ...createLinkSection(isUp ? "Path" : "Last path", path, network, (link) => entryRouters.get(link)),
+      ...(tunnel.standby_reason ? createReasonElements(tunnel.standby_reason, network, "No standby path") : []),
+      ...createLinkSection("Standby path", standbyPath, network, (link) => standbyEntryRouters.get(link)),
       createElement("h3", {}, "History"),
       createHistory(tunnel.history),
       ...records,

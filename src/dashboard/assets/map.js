@@ -63,12 +63,13 @@ export class NetworkMap {
 
   revealHighlight() {
     const { network, highlight } = this.#scene;
-    const ends = highlight.links.flatMap((name) => [network.links.get(name)?.a, network.links.get(name)?.b]);
+    const links = [...highlight.links, ...(highlight.standbyLinks ?? [])];
+    const ends = links.flatMap((name) => [network.links.get(name)?.a, network.links.get(name)?.b]);
     const positions = [...highlight.routers, ...ends].map((name) => this.#positions.get(name));
     this.#viewport.revealPositions(positions.filter(Boolean));
   }
 
-  /** `scene` is {network, topology, measure, highlight: {routers, links, isDashed}}. */
+  /** `scene` is {network, topology, measure, highlight: {routers, links, standbyLinks, isDashed}}. */
   showScene(scene) {
     const links = [...scene.network.links.values()];
     const names = [...new Set([...scene.network.routers.keys(), ...links.map((link) => link.b)])];
@@ -120,8 +121,10 @@ export class NetworkMap {
       ({ ...computeLinkShape(link, this.#points, spacing), colorName: getAlertColorName(link) });
     this.#shapes = new Map([...network.links].map(([name, link]) => [name, computeShape(link)]));
     this.#drawLinks();
-    const polylines = highlight.links.map((name) => this.#shapes.get(name)?.polyline).filter(Boolean);
-    this.#strokePolylines(polylines, getThemeColor("background"), 7);
+    const getPolylines = (links = []) => links.map((name) => this.#shapes.get(name)?.polyline).filter(Boolean);
+    const [polylines, standbyPolylines] = [highlight.links, highlight.standbyLinks].map((links) => getPolylines(links));
+    this.#strokePolylines([...polylines, ...standbyPolylines], getThemeColor("background"), 7);
+    this.#strokePolylines(standbyPolylines, getThemeColor("standby"), 3, [10, 4]);
     this.#strokePolylines(polylines, getThemeColor("selected"), 3, highlight.isDashed ? [5, 5] : []);
     this.#drawRouters();
     this.#drawRings();

@@ -1,7 +1,7 @@
 // The totals in the header, and the lists of what needs attention.
 import { createElement, createMeter, createSection, createSelectionLink, createText, formatCount } from "./elements.js";
 import { findCuts, findDeadRouters, groupByDigest, listAnsweringRouters } from "./network.js";
-import { DOWN_QUERY } from "./search.js";
+import { DOWN_QUERY, STANDBY_QUERY } from "./search.js";
 import { ALL_FAILURES } from "./timeline.js";
 
 const MAX_ROW_COUNT = 20;
@@ -67,6 +67,7 @@ export function createOverview(network, measure) {
     createSection(title, items, (item) => [createSelectionLink(kind, item.name), describeItem(item)], MAX_ROW_COUNT);
   const routers = [...network.routers.values()];
   const failingHeadEnds = routers.filter((router) => router.status?.down_tunnel_count > 0);
+  const unprotectedHeadEnds = routers.filter((router) => router.status?.missing_standby_count > 0);
   const drainedLinks = [...network.links.values()].filter((link) => link.state === "drained");
   const deadRouters = findDeadRouters(network);
   const unreadyRouters = routers.filter((router) =>
@@ -90,6 +91,9 @@ export function createOverview(network, measure) {
     ...createList("Down links", "link", cuts.links, () => createText("down", "down")),
     ...createList("Head-ends with down tunnels", "router", failingHeadEnds, (router) =>
       createSelectionLink("search", `${DOWN_QUERY} ${router.name}`, `${formatCount(router.status.down_tunnel_count)} down`),
+    ),
+    ...createList("Head-ends with missing standby paths", "router", unprotectedHeadEnds, ({ name, status }) =>
+      createSelectionLink("search", `${STANDBY_QUERY} ${name}`, `${formatCount(status.missing_standby_count)} missing`),
     ),
     ...createList("Different topology", "router", groupByDigest(network, "topology_digest").slice(1).flat(), (router) =>
       createText("warning", `reaches ${formatCount(router.status.reachable_router_count)}`),

@@ -6,6 +6,14 @@ import {
 
 /** Lists the tunnels that are down, at one head-end if its name follows. No name contains a colon. */
 export const DOWN_QUERY = "state:down";
+/** The same for the protected tunnels that have no standby path. */
+export const STANDBY_QUERY = "standby:missing";
+
+const lacksStandby = (tunnel) => tunnel.protection === "standby" && tunnel.standby_path.length === 0;
+const STATE_QUERIES = new Map([
+  [DOWN_QUERY, { countField: "down_tunnel_count", isMatch: ({ state }) => state === "down" }],
+  [STANDBY_QUERY, { countField: "missing_standby_count", isMatch: lacksStandby }],
+]);
 
 const MAX_MATCH_COUNT = 50;
 const CONCURRENT_FETCH_COUNT = 3; // A browser has six connections, and the polling needs some.
@@ -88,13 +96,13 @@ function describeGaps(unreadNames, unreadyNames) {
 
 export async function loadMatches(query, { network, topology }, signal) {
   const [keyword, headEnd] = query.split(/\s+/);
-  const isDownQuery = keyword.toLowerCase() === DOWN_QUERY;
-  const headEnds = listHeadEnds(network, isDownQuery ? headEnd : undefined);
+  const stateQuery = STATE_QUERIES.get(keyword.toLowerCase());
+  const headEnds = listHeadEnds(network, stateQuery ? headEnd : undefined);
   if (headEnds.length === 0 && headEnd) {
     return { elements: [createElement("p", {}, `There is no router ${headEnd}.`)] };
   }
   const hasCandidates = ({ status, tunnelCount }) =>
-    status && (!status.ready || (isDownQuery ? status.down_tunnel_count : tunnelCount) > 0);
+    status && (!status.ready || (stateQuery ? status[stateQuery.countField] : tunnelCount) > 0);
   const result = await fetchTunnels(headEnds.filter(hasCandidates).map((router) => router.name), signal);
   const isUnread = ({ name, status }) => !status || result.errors.has(name);
   const unreadNames = headEnds.filter(isUnread).map(({ name }) => name);
@@ -110,7 +118,7 @@ export async function loadMatches(query, { network, topology }, signal) {
   const rankTunnel = ({ name, reference, customer, description }) => Math.min(
     rankName(name), rankName(reference), Math.min(rankName(customer), rankName(description)) + DESCRIPTION_PENALTY,
   );
-  const tunnels = rankMatches(result.tunnels, isDownQuery ? ({ state }) => (state === "down" ? 0 : NO_MATCH) : rankTunnel);
+  const tunnels = rankMatches(result.tunnels, stateQuery ? (tunnel) => (stateQuery.isMatch(tunnel) ? 0 : NO_MATCH) : rankTunnel);
   const sections = rankMatches([
     [routers.bestRank, createNameList("Matching routers", "router", routers.items)],
     [links.bestRank, createNameList("Matching links", "link", links.items)],

@@ -26,6 +26,8 @@ void visit_spec_fields(auto& fields, Is<TunnelSpec> auto& spec) {
   fields.add_optional("exclude_srlgs", spec.constraints.exclude_srlgs);
   fields.add_optional("explicit_hops", spec.constraints.explicit_hops);
   fields.add_optional("diverse_from", spec.constraints.diverse_from);
+  fields.add_optional("diversity", spec.constraints.diversity);
+  fields.add_optional("protection", spec.protection);
   fields.add_optional("description", spec.description);
   fields.add_optional("prefixes", spec.prefixes);
   fields.add_optional("customer", spec.customer);
@@ -38,6 +40,7 @@ void visit_fields(auto& fields, Is<TunnelSpec> auto& spec) {
 
 void visit_fields(auto& fields, Is<RestoreOptions> auto& restore) {
   fields.add_optional("path", restore.path);
+  fields.add_if_set("standby_path", restore.standby_path);
   fields.add_if_set("moves_unchanged", restore.moves_unchanged);
   fields.add_if_set("hold_down", restore.hold_down);
   fields.refuse_unknown_fields();
@@ -75,6 +78,8 @@ void visit_fields(auto& fields, Is<TunnelPatch> auto& patch) {
   fields.add_if_set("exclude_srlgs", patch.exclude_srlgs);
   fields.add_if_set("explicit_hops", patch.explicit_hops);
   fields.add_if_set("diverse_from", patch.diverse_from);
+  fields.add_if_set("diversity", patch.diversity);
+  fields.add_if_set("protection", patch.protection);
   fields.add_if_set("description", patch.description);
   fields.add_if_set("prefixes", patch.prefixes);
   fields.add_if_set("customer", patch.customer);
@@ -160,6 +165,10 @@ void visit_fields(auto& fields, Is<TunnelView> auto& tunnel) {
   fields.add("path_delay_us", tunnel.path_delay);
   fields.add("path_changed_unix_us", tunnel.path_changed);
   fields.add("reason", tunnel.reason);
+  fields.add_optional("standby_path", tunnel.standby_path);
+  fields.add_optional("standby_delay_us", tunnel.standby_delay);
+  fields.add_optional("standby_reason", tunnel.standby_reason);
+  fields.add_optional("achieved_diversity", tunnel.achieved_diversity);
   fields.add("history", tunnel.history);
 }
 
@@ -172,6 +181,7 @@ void visit_fields(auto& fields, Is<TunnelResult> auto& result) {
 
 void visit_fields(auto& fields, Is<PathPreview> auto& preview) {
   fields.add("path", preview.path);
+  fields.add_optional("standby_path", preview.standby_path);
   fields.add("metric", preview.metric);
   fields.add("path_delay_us", preview.delay);
   fields.add("needs_preemption", preview.needs_preemption);
@@ -309,6 +319,7 @@ void visit_fields(auto& fields, Is<StatusView> auto& status) {
   fields.add("reachable_router_count", status.reachable_router_count);
   fields.add("up_tunnel_count", status.up_tunnel_count);
   fields.add("down_tunnel_count", status.down_tunnel_count);
+  fields.add_optional("missing_standby_count", status.missing_standby_count);
   fields.add_if_set("max_tunnels", status.max_tunnels);
   fields.add("has_unadvertised_changes", status.has_unadvertised_changes);
   fields.add("has_pending_work", status.has_pending_work);
@@ -371,6 +382,7 @@ void visit_fields(auto& fields, Is<TunnelEvent> auto& event) {
   fields.add("priority", event.priority);
   fields.add("revision", event.revision);
   fields.add("path", event.path);
+  fields.add_optional("standby_path", event.standby_path);
   fields.add("setup", event.setup);
   fields.add_if_set("preemptor", event.preemptor);
 }

@@ -18,7 +18,7 @@ using Status = tl::expected<void, std::string>;
 constexpr std::array kDrainColumns{CsvColumn{"kind", true}, CsvColumn{"name", true}};
 constexpr std::array kMissingRouterColumns{CsvColumn{"router", true}, CsvColumn{"error"}};
 constexpr std::array kPathColumns{CsvColumn{"head_end", true}, CsvColumn{"name", true},
-                                  CsvColumn{"path", true}};
+                                  CsvColumn{"path", true}, CsvColumn{"standby_path"}};
 // Release 0.1.0 wrote this file with the header "router".
 constexpr std::string_view kMissingRoutersHeader = "router,error";
 
@@ -38,10 +38,16 @@ std::string format_missing_routers(const MissingRouters& routers) {
   return text;
 }
 
-std::string format_paths(const TunnelPaths& paths) {
-  std::string text = "head_end,name,path\n";
-  for (const auto& [tunnel, links] : paths) {
-    text += format_csv_row(std::array{tunnel.head_end, tunnel.name, fmt::to_string(fmt::join(links, " "))});
+std::string format_paths(const Backup& backup) {
+  const bool has_standby_column = !backup.standby_paths.empty();
+  std::string text = has_standby_column ? "head_end,name,path,standby_path\n" : "head_end,name,path\n";
+  for (const auto& [tunnel, links] : backup.paths) {
+    std::vector cells{tunnel.head_end, tunnel.name, fmt::to_string(fmt::join(links, " "))};
+    if (const auto standby = backup.standby_paths.find(tunnel); has_standby_column) {
+      cells.push_back(
+          standby == backup.standby_paths.end() ? "" : fmt::to_string(fmt::join(standby->second, " ")));
+    }
+    text += format_csv_row(cells);
   }
   return text;
 }
@@ -49,7 +55,7 @@ std::string format_paths(const TunnelPaths& paths) {
 FileContents format_backup_files(const Backup& backup) {
   FileContents files{{kTopologyFileName, format_topology(backup.topology)},
                      {kTunnelsFileName, format_tunnel_columns(backup.tunnels, list_all_tunnel_columns())},
-                     {kPathsFileName, format_paths(backup.paths)},
+                     {kPathsFileName, format_paths(backup)},
                      {kDrainsFileName, format_drains(backup.drains)},
                      {kMissingRoutersFileName, format_missing_routers(backup.missing_routers)}};
   files.emplace(kChecksumsFileName, format_checksums(files));
@@ -70,12 +76,17 @@ Status add_drains(const CsvTable& table, std::set<Drain>& drains) {
   return {};
 }
 
-Status add_path(const CsvRow& row, TunnelPaths& paths) {
+Status add_paths(const CsvRow& row, BackupRequests& requests) {
   std::vector<std::string> links = split_csv_list(row.cells[2]);
-  if (links.size() > kMaxHopCount) {
-    return tl::unexpected(fmt::format("path has {} links; the limit is {}", links.size(), kMaxHopCount));
+  std::vector<std::string> standby_links = split_csv_list(row.cells[3]);
+  if (const std::size_t link_count = std::max(links.size(), standby_links.size());
+      link_count > kMaxHopCount) {
+    return tl::unexpected(fmt::format("path has {} links; the limit is {}", link_count, kMaxHopCount));
   }
-  paths.emplace(TunnelName{row.cells[0], row.cells[1]}, std::move(links));
+  requests.paths.emplace(TunnelName{row.cells[0], row.cells[1]}, std::move(links));
+  if (!standby_links.empty()) {
+    requests.standby_paths.emplace(TunnelName{row.cells[0], row.cells[1]}, std::move(standby_links));
+  }
   return {};
 }
 
@@ -162,7 +173,7 @@ tl::expected<BackupRequests, std::string> parse_backup_files(const FileContents&
   const auto parse_paths = [&](std::string_view text) {
     return parse_csv_table(
                text, kPathColumns,
-               [&](const CsvTable& /*table*/, const CsvRow& row) { return add_path(row, requests.paths); })
+               [&](const CsvTable& /*table*/, const CsvRow& row) { return add_paths(row, requests); })
         .map([](const CsvTable& /*table*/) {});
   };
   const auto parse_tunnels = [&](std::string_view text) {

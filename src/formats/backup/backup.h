@@ -21,6 +21,7 @@ struct Backup {
   TunnelPaths paths;
   std::set<Drain> drains;
   MissingRouters missing_routers;
+  TunnelPaths standby_paths;
 };
 
 // What `apply` restores from a backup. Routers take the topology from their configuration files.
@@ -31,6 +32,7 @@ struct BackupRequests {
   std::set<Drain> drains;
   MissingRouters missing_routers;
   bool is_verified = false;  // A backup of 0.1.0 has no checksums.
+  TunnelPaths standby_paths;
 };
 
 // Returns whether `directory` has any entry but the lock file that a failed export leaves.

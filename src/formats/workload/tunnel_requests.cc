@@ -68,9 +68,25 @@ Status parse_cell_value(const Cell& cell, std::vector<ExplicitHop>& hops) {
   return {};
 }
 
+template <typename Enum>
+  requires std::is_enum_v<Enum>
+Status parse_cell_value(const Cell& cell, Enum& value) {
+  const std::optional<Enum> parsed = parse_enum<Enum>(normalize_column_name(cell.text));
+  if (!parsed) {
+    return tl::unexpected(
+        fmt::format("is \"{:.80}\"; expected {}", cell.text, fmt::join(get_enum_names(value), " or ")));
+  }
+  value = *parsed;
+  return {};
+}
+
 template <typename Value>
 std::string format_cell_value(const Value& value) {
-  return fmt::to_string(value);
+  if constexpr (std::is_enum_v<Value>) {
+    return value == Value{} ? "" : std::string(get_enum_name(value));
+  } else {
+    return fmt::to_string(value);
+  }
 }
 
 std::string format_cell_value(const std::optional<std::uint32_t>& number) {
@@ -127,6 +143,8 @@ constexpr std::array kTunnelColumns{
     make_column<&TunnelRequest::spec, &TunnelSpec::description>({"description"}),
     make_column<&TunnelRequest::spec, &TunnelSpec::prefixes>({"prefixes", false, "prefix"}),
     make_column<&TunnelRequest::spec, &TunnelSpec::customer>({"customer", false, "customer_name"}),
+    make_constraint_column<&Constraints::diversity>("diversity"),
+    make_column<&TunnelRequest::spec, &TunnelSpec::protection>({"protection"}),
 };
 
 constexpr std::size_t kHeadEndColumnIndex = 1;
@@ -299,6 +317,9 @@ TunnelRequest keep_absent_fields(TunnelRequest request, const TunnelColumnSet& c
     if (!columns.contains(column.column.name)) {
       column.copy_field(source, request);
     }
+  }
+  if (request.spec.constraints.diverse_from.empty()) {
+    request.spec.constraints.diversity = Diversity::kLink;
   }
   return request;
 }
