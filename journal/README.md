@@ -38,6 +38,7 @@ Each entry records a design decision: the problem, the options with their number
 | [topology-poll](topology-poll.md) | How does a refusal prove cheaply that no link is missing from the database? |
 | [congestion](congestion.md) | Which tunnels leave a congested link? |
 | [predictions](predictions.md) | How does `plan` predict a cut or a drain? |
+| [planning](planning.md) | When is a sale safe although restoration races, and how are all failures predicted in seconds? |
 | [dry-run-model](dry-run-model.md) | How does `apply --dry-run` agree with the real run? |
 
 ## CPU time and scale

@@ -3,6 +3,7 @@
 #include "cli/deployment/deployment_commands.h"
 #include "cli/manual/manual_commands.h"
 #include "cli/network/network_commands.h"
+#include "cli/planning/planning_commands.h"
 #include "cli/records/record_commands.h"
 #include "cli/testbed/testbed_commands.h"
 #include "cli/tunnel/tunnel_commands.h"
@@ -33,6 +34,7 @@ int main(int argument_count, char** arguments) {
   pomona::add_apply_commands(application);
   pomona::add_export_command(application);
   pomona::add_plan_command(application);
+  pomona::add_capacity_command(application);
   pomona::add_dashboard_command(application);
   pomona::add_forward_command(application);
   pomona::add_man_pages_command(application);

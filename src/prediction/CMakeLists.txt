@@ -1,1 +1,1 @@
-pomona_add_module(prediction DEPENDS model database paths workload PRIVATE_DEPENDS ledger lsp_placement)
+pomona_add_module(prediction DEPENDS model database lsp_placement paths workload PRIVATE_DEPENDS ledger Threads::Threads)

@@ -12,17 +12,6 @@ namespace {
 
 constexpr const char* kRemovedSuffix = " removed";
 
-using LinkViews = std::map<std::string, std::vector<LinkView>>;  // By router.
-
-const LinkView* find_link_view(const LinkViews& links, const std::string& router, const std::string& name) {
-  const auto views = links.find(router);
-  if (views == links.end()) {
-    return nullptr;
-  }
-  const auto view = std::ranges::find(views->second, name, &LinkView::name);
-  return view == views->second.end() ? nullptr : &*view;
-}
-
 // Both list the same links of each router. One that is yet to come, or has gone, is down. A link that goes
 // has a name that no topology can have.
 struct LinkChange {
@@ -38,17 +27,6 @@ struct LinkChange {
     }
   }
 };
-
-LinkView make_link_view(const LinkSettings& settings) {
-  return {.name = settings.name,
-          .neighbor = settings.neighbor,
-          .capacity_mbps = settings.capacity_mbps,
-          .reservable_mbps = settings.reservable_mbps,
-          .srlgs = settings.srlgs,
-          .admin_groups = settings.admin_groups,
-          .metric = settings.metric,
-          .delay = settings.delay};
-}
 
 // Routers take a new link for the renamed one if they have saved the drain of a link that is gone.
 bool inherits_drain(const ReportedNetwork& current, const Topology& topology, const TopologyLink& link) {
@@ -78,10 +56,7 @@ LinkChange predict_links(const ReportedNetwork& current, const Topology& topolog
         continue;
       }
       change.before[router].emplace_back(*existing).reserved_mbps = 0;
-      after.is_up = existing->is_up;
-      after.load_mbps = existing->load_mbps;
-      after.measured_delay = existing->measured_delay;
-      after.is_drained = existing->is_drained && existing->srlgs == after.srlgs;
+      keep_link_state(after, *existing);
     }
   }
   for (const auto& [router, links] : current.links) {

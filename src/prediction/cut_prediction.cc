@@ -2,172 +2,125 @@
 
 #include <algorithm>
 
-#include "core/placement/placement.h"
-#include "prediction/random_schedule.h"
+#include "prediction/failure_runs.h"
+#include "prediction/risk_recorder.h"
 
 namespace pomona {
 namespace {
 
-// Lower than for a drain or a change, because `plan --all-srlgs` predicts every cut.
-constexpr std::uint64_t kMaxCutEffort = 3'000'000;
+// The effort for one failure times the number of edges, so that all single failures together take about the
+// same time in any large network.
+constexpr std::uint64_t kNetworkEffort = 4'800'000'000;
+constexpr std::uint64_t kMaxUncontendedCutEffort = 3'000'000;
+// With few random runs, the ordered runs add this share to what each new path reserves. It stands for the
+// detours and the fragmentation of the timings that no run has tried.
+constexpr Mbps kWastePercent = 10;
 
-FailureScenario resolve_failure(const Graph& graph, const std::set<std::string>& links) {
-  FailureScenario failure;
-  for (EdgeIndex edge = 0; edge < graph.get_edges().size(); ++edge) {
-    if (links.contains(std::string(graph.get_link_name(edge)))) {
-      failure.edges.push_back(edge);
-    }
-  }
-  return failure;
+RunLimits choose_run_limits(const Graph& graph) {
+  const std::uint64_t effort =
+      std::min(kNetworkEffort / (graph.get_edges().size() + 1), kMaxPredictionEffort);
+  return {std::min(effort, kMaxUncontendedCutEffort), effort, /*min_run_count=*/1};
 }
 
-class CutPredictor {
- public:
-  CutPredictor(const NetworkModel& model, const std::set<std::string>& links)
-      : initial_(model), failure_(resolve_failure(model.get_graph(), links)) {
-    std::set<TunnelIndex> affected;
-    for (const EdgeIndex edge : failure_.edges) {
-      affected.insert(model.get_tunnels_on(edge).begin(), model.get_tunnels_on(edge).end());
+// One setup that preempts one victim is a sequence, and a tunnel that can never fit competes with none.
+bool has_shortage(HeadEndModel& head_ends, const FailurePrediction& prediction) {
+  const auto can_compete = std::bind_front(&HeadEndModel::can_ever_fit, &head_ends);
+  if (prediction.victims.empty() && std::ranges::none_of(prediction.down, can_compete)) {
+    return false;
+  }
+  const auto first = std::ranges::find_if(prediction.affected, can_compete);
+  return prediction.victims.size() > 1 || (first != prediction.affected.end() &&
+                                           std::any_of(first + 1, prediction.affected.end(), can_compete));
+}
+
+void add_other_runs(HeadEndModel& head_ends, FailureRuns& runs, RiskRecorder& risks,
+                    const PredictionOptions& options, FailurePrediction& prediction) {
+  const auto record_run = [&] {
+    const std::vector<TunnelIndex> lost_tunnels = runs.list_lost_tunnels();
+    // A preemption takes several steps, between which any further setup may take its bandwidth.
+    const bool has_concurrent_setup =
+        !prediction.victims.empty() &&
+        head_ends.get_changed_tunnels().size() >
+            prediction.affected.size() + prediction.terminated.size() + prediction.victims.size();
+    prediction.has_race |= head_ends.get_victims() != prediction.victims || lost_tunnels != prediction.down ||
+                           has_concurrent_setup;
+    risks.record_run(lost_tunnels);
+  };
+  while (head_ends.start_random_run(choose_run_limits(head_ends.get_view().get_graph()))) {
+    if (options.is_conclusive && options.is_conclusive(prediction)) {
+      prediction.has_few_runs = true;
+      return;
     }
-    affected_.assign(affected.begin(), affected.end());
+    runs.run_at_random();
+    record_run();
   }
-
-  CutPrediction run_prediction() && {
-    apply_plan();
-    while (restore_down_tunnels() || !std::exchange(postponed_, {}).empty()) {
-    }
-    CutPrediction prediction{model_, affected_, head_ends_.get_victims(), list_lost_tunnels()};
-    prediction.has_race = has_shortage(prediction) || depends_on_timing(prediction);
-    return prediction;
+  prediction.has_race |= head_ends.has_too_few_runs();
+  prediction.has_few_runs = head_ends.has_few_runs();
+  const Mbps waste_percent = prediction.has_few_runs ? kWastePercent : 0;
+  std::vector<TunnelIndex> order = prediction.affected;
+  std::ranges::stable_sort(order, {}, [&](TunnelIndex index) {
+    return head_ends.get_model().get_tunnels()[index].view->spec.bandwidth_mbps;
+  });
+  const auto is_watched = [&](TunnelIndex index) {
+    return std::ranges::count(options.watched_tunnels, index) > 0;
+  };
+  if (!std::ranges::stable_partition(order, std::not_fn(is_watched)).empty()) {
+    runs.run_in_order(order, waste_percent, record_run);
+    std::ranges::stable_partition(order, is_watched);
   }
-
- private:
-  [[nodiscard]] std::vector<TunnelIndex> list_lost_tunnels() const {
-    std::vector<TunnelIndex> indexes = head_ends_.list_down_tunnels();
-    std::erase_if(indexes, [this](TunnelIndex index) { return initial_.get_tunnels()[index].edges.empty(); });
-    return indexes;
+  runs.run_in_order(order, waste_percent, record_run);
+  if (!prediction.has_race && !head_ends.is_sample_small()) {
+    std::erase_if(prediction.at_risk, [](const auto& entry) { return entry.second == 0; });
   }
-
-  std::vector<PlannedTunnel> compute_plan() {
-    std::vector<PlannedTunnel> tunnels;
-    for (const TunnelIndex index : affected_) {
-      const ModelTunnel& tunnel = model_.get_tunnels()[index];
-      const TunnelSpec& spec = tunnel.view->spec;
-      tunnels.push_back({.id = tunnel.id,
-                         .bandwidth_mbps = spec.bandwidth_mbps,
-                         .priority = spec.priority,
-                         .is_head_end_routed = tunnel.is_head_end_routed(),
-                         .constraints = tunnel.constraints,
-                         .current_edges = {tunnel.edges.begin(), tunnel.edges.end()}});
-    }
-    Placement placement(model_.get_graph(), head_ends_.get_finder(), failure_, list_addresses(tunnels));
-    for (WorkBudget budget; !placement.run_step(budget); budget.begin_slice()) {
-    }
-    return tunnels;
-  }
-
-  // The repairs come before any release. Each other tunnel then tries its planned route without preemption.
-  void apply_plan() {
-    std::map<TunnelId, TunnelIndex> indexes;
-    for (const TunnelIndex index : affected_) {
-      indexes.emplace(model_.get_tunnels()[index].id, index);
-    }
-    for (const PlannedTunnel& entry : compute_plan()) {
-      const TunnelIndex index = indexes.at(entry.id);
-      if (entry.choice.outcome == PlanOutcome::kBypass) {
-        head_ends_.signal_path({index}, entry.make_planned_path());
-      } else if (entry.choice.outcome == PlanOutcome::kNoCapacity) {
-        postponed_.insert(index);
-      } else if (entry.choice.outcome == PlanOutcome::kNewPath) {
-        planned_routes_[index] = entry.make_planned_path();
-      }
-    }
-    for (const TunnelIndex index : affected_) {
-      if (is_cut(index)) {
-        head_ends_.set_path(index, {});
-      }
-    }
-  }
-
-  [[nodiscard]] bool is_cut(TunnelIndex index) const {
-    return find_lost_range(head_ends_.get_view(), {}, model_.get_tunnels()[index].edges).end > 0;
-  }
-
-  bool signal_planned_route(TunnelIndex index) {
-    const auto route = planned_routes_.extract(index);
-    return route && head_ends_.signal_path({index}, route.mapped());
-  }
-
-  // Returns whether one came up. Repeating it ends, because a tunnel preempts only lower priorities.
-  bool restore_down_tunnels() {
-    bool has_progress = false;
-    for (const TunnelIndex index : head_ends_.list_down_tunnels()) {
-      has_progress |=
-          !postponed_.contains(index) && (signal_planned_route(index) || head_ends_.restore_tunnel(index));
-    }
-    return has_progress;
-  }
-
-  // One setup that preempts one victim is a sequence, and a tunnel that can never fit competes with none.
-  bool has_shortage(const CutPrediction& prediction) {
-    const auto can_compete = [this](TunnelIndex index) {
-      return can_ever_fit_after_cut(ModelQuery(model_, index).get());
-    };
-    const bool is_short = !prediction.victims.empty() || std::ranges::any_of(prediction.down, can_compete);
-    return is_short &&
-           (std::ranges::count_if(prediction.affected, can_compete) > 1 || prediction.victims.size() > 1);
-  }
-
-  bool can_ever_fit_after_cut(PathQuery query) {
-    query.level = AdmissionLevel::kEmptyNetwork;
-    query.diverse_links = {};
-    query.diverse_srlgs = {};
-    return head_ends_.get_finder().find_path(head_ends_.get_view(), query).has_value();
-  }
-
-  // The random runs use no plan, because the routers may have none for this cut, or an outdated one.
-  bool depends_on_timing(const CutPrediction& prediction) {
-    while (!affected_.empty() && head_ends_.start_random_run(kMaxCutEffort)) {
-      RandomSchedule schedule(head_ends_);
-      for (const TunnelIndex index : affected_) {
-        schedule.schedule_review(index);
-      }
-      const double repair_probability = 2 * head_ends_.draw_fraction();
-      schedule.run_until_stable([&](TunnelIndex index) {
-        // A tunnel that another one names as its partner may have an LSP from before that.
-        const Constraints& constraints = model_.get_tunnels()[index].view->spec.constraints;
-        const bool is_repairable = constraints.diverse_from.empty() && constraints.explicit_hops.empty();
-        if (is_cut(index) && (!is_repairable || head_ends_.draw_fraction() > repair_probability ||
-                              !head_ends_.repair_tunnel(index))) {
-          head_ends_.set_path(index, {});
-        }
-        return true;
-      });
-      // A preemption takes several steps, between which any further setup may take its bandwidth.
-      const bool has_concurrent_setup =
-          !prediction.victims.empty() &&
-          head_ends_.get_changed_tunnel_count() > affected_.size() + prediction.victims.size();
-      if (head_ends_.get_victims() != prediction.victims || list_lost_tunnels() != prediction.down ||
-          has_concurrent_setup) {
-        return true;
-      }
-    }
-    return head_ends_.has_too_few_runs();
-  }
-
-  const NetworkModel& initial_;
-  FailureScenario failure_;
-  HeadEndModel head_ends_{initial_, failure_.edges};
-  const NetworkModel& model_ = head_ends_.get_model();
-  std::vector<TunnelIndex> affected_;
-  std::map<TunnelIndex, EdgeList> planned_routes_;
-  std::set<TunnelIndex> postponed_;  // The plan has no capacity for them, so they search after all others.
-};
+  prediction.has_race |= prediction.at_risk.size() > prediction.down.size();
+}
 
 }  // namespace
 
+FailurePrediction CutPredictor::predict_failure(const Failure& failure, const PredictionOptions& options) {
+  const std::vector<TunnelAssignment> previous = assign_tunnels(options.assignments);
+  FailureRuns runs(initial_, head_ends_, failure);
+  runs.run_nominally();
+  FailurePrediction prediction{.terminated = runs.get_terminated_tunnels(),
+                               .affected = runs.get_affected_tunnels(),
+                               .victims = head_ends_.get_victims(),
+                               .down = runs.list_lost_tunnels()};
+  RiskRecorder risks(initial_, head_ends_, options.watched_tunnels, prediction);
+  if (!options.is_nominal_only) {
+    prediction.has_race = has_shortage(head_ends_, prediction);
+    risks.record_run(prediction.down);
+  }
+  if (options.inspect_outcome) {
+    options.inspect_outcome(head_ends_, prediction);
+  }
+  if (!options.is_nominal_only && !(prediction.affected.empty() && prediction.terminated.empty())) {
+    add_other_runs(head_ends_, runs, risks, options, prediction);
+  }
+  assign_tunnels(previous);
+  return prediction;
+}
+
+std::vector<TunnelAssignment> CutPredictor::assign_tunnels(std::span<const TunnelAssignment> assignments) {
+  std::vector<TunnelAssignment> previous;
+  for (const auto& [index, view, is_saved, edges] : assignments) {
+    const ModelTunnel& tunnel = initial_.get_tunnels()[index];
+    previous.push_back({index, tunnel.view, tunnel.is_saved, tunnel.edges});
+    initial_.set_path(index, {});
+    initial_.replace_request(index, *view, is_saved);
+    initial_.set_path(index, edges);
+    head_ends_.set_path(index, {});
+  }
+  head_ends_.start_ordered_run();  // It takes every changed tunnel from `initial_`.
+  return previous;
+}
+
 CutPrediction predict_cut(const NetworkModel& model, const std::set<std::string>& links) {
-  return CutPredictor(model, links).run_prediction();
+  std::optional<NetworkModel> outcome;
+  FailurePrediction prediction = CutPredictor(model).predict_failure(
+      {.links = links}, {.inspect_outcome = [&](HeadEndModel& head_ends, const FailurePrediction&) {
+        outcome = head_ends.get_model();
+      }});
+  return {std::move(prediction), std::move(outcome).value()};
 }
 
 }  // namespace pomona

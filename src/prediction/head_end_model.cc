@@ -12,7 +12,6 @@ namespace {
 
 // Another path is the best one without some random edges of the previous choices.
 constexpr std::uint32_t kMaxExclusionCount = 5;
-constexpr std::uint32_t kMinRandomRunCount = 4;
 constexpr std::uint32_t kMinContendedRunCount = 100;
 // The number of runs grows with the square of the number of tunnels that have changed in any of them.
 constexpr std::uint32_t kRandomRunsPerTunnelPair = 40;
@@ -25,12 +24,7 @@ std::tuple<bool, bool, bool, std::uint64_t> get_path_cost(const Path& path) {
 
 }  // namespace
 
-HeadEndModel::HeadEndModel(const NetworkModel& initial, std::span<const EdgeIndex> failed_edges)
-    : initial_(initial), model_(initial) {
-  for (const EdgeIndex edge : failed_edges) {
-    view_.set_avoided(edge, true);
-    stale_view_.set_avoided(edge, true);
-  }
+HeadEndModel::HeadEndModel(const NetworkModel& initial) : initial_(initial), model_(initial) {
   for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
     if (model_.get_tunnels()[index].edges.empty()) {
       down_tunnels_.insert(index);
@@ -38,6 +32,25 @@ HeadEndModel::HeadEndModel(const NetworkModel& initial, std::span<const EdgeInde
       draining_tunnels_.push_back(index);
     }
   }
+}
+
+void HeadEndModel::restart(std::span<const EdgeIndex> failed_edges) {
+  start_ordered_run();
+  for (BandwidthView* view : {&view_, &stale_view_}) {
+    view->clear();
+    for (const EdgeIndex edge : failed_edges) {
+      view->set_avoided(edge, true);
+    }
+  }
+  finder_.prepare_landmarks();
+  stale_finder_.prepare_landmarks();
+  involved_tunnels_.clear();
+  has_contention_ = has_had_shortage_ = false;
+  preempting_priority_ = kLowestPriority;
+  random_run_count_ = 0;
+  other_effort_ = 0;
+  past_effort_ = get_search_effort();
+  random_.seed(random_run_count_);
 }
 
 std::vector<TunnelIndex> HeadEndModel::list_down_tunnels() const {
@@ -51,7 +64,7 @@ bool HeadEndModel::is_on_drain(TunnelIndex index) const {
   return !model_.list_drained_edges(model_.get_tunnels()[index].edges).empty();
 }
 
-bool HeadEndModel::start_random_run(std::uint64_t max_effort) {
+void HeadEndModel::start_ordered_run() {
   blocked_tunnels_.clear();
   for (const TunnelIndex index : changed_tunnels_) {
     const ModelTunnel& initial = initial_.get_tunnels()[index];
@@ -64,14 +77,20 @@ bool HeadEndModel::start_random_run(std::uint64_t max_effort) {
   involved_tunnels_.merge(std::exchange(changed_tunnels_, {}));
   path_changes_.clear();
   victims_.clear();
+  preemption_edges_.clear();
   recent_victims_.clear();
   has_shortage_ = false;
+  deviation_probability_ = 0;
+}
+
+bool HeadEndModel::start_random_run(const RunLimits& limits) {
+  start_ordered_run();
   deviation_probability_ = 0.7 * draw_fraction();
-  const std::uint64_t effort = finder_.get_effort() + stale_finder_.get_effort() + other_effort_;
+  const std::uint64_t effort = get_search_effort() - past_effort_ + other_effort_;
   ++random_run_count_;
-  return random_run_count_ <= kMinRandomRunCount ||
+  return random_run_count_ <= limits.min_run_count ||
          (random_run_count_ <= get_max_run_count() &&
-          effort < (has_contention_ ? kMaxPredictionEffort : max_effort));
+          effort < (has_contention_ ? limits.max_contended_effort : limits.max_effort));
 }
 
 std::size_t HeadEndModel::get_max_run_count() const {
@@ -83,8 +102,8 @@ bool HeadEndModel::is_sample_small() const {
   return random_run_count_ <= get_max_run_count();
 }
 
-bool HeadEndModel::has_too_few_runs() const {
-  return has_contention_ && random_run_count_ < kMinContendedRunCount;
+bool HeadEndModel::has_few_runs() const {
+  return random_run_count_ < kMinContendedRunCount;
 }
 
 double HeadEndModel::draw_fraction() {
@@ -120,6 +139,12 @@ bool HeadEndModel::signal_path(const ModelSetup& setup, std::span<const EdgeInde
                            : model_.find_victims(setup.index, view.spec, edges);
   if (!victims) {
     return false;
+  }
+  for (const EdgeIndex edge : edges) {
+    if (lacks_bandwidth(edge)) {
+      Priority& priority = preemption_edges_.try_emplace(edge, kLowestPriority).first->second;
+      priority = std::min(priority, view.spec.priority);
+    }
   }
   for (const TunnelIndex victim : *victims) {
     set_path(victim, {});
@@ -205,6 +230,17 @@ bool HeadEndModel::relieve_congestion(TunnelIndex index) {
     }
   }
   return false;
+}
+
+bool HeadEndModel::restore_down_tunnels() {
+  return std::ranges::count_if(list_down_tunnels(), std::bind_front(&HeadEndModel::restore_tunnel, this)) > 0;
+}
+
+bool HeadEndModel::can_ever_fit(TunnelIndex index) {
+  const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  ModelQuery query(model_, index, tunnel, tunnel.partners);
+  query.get().level = AdmissionLevel::kEmptyNetwork;
+  return finder_.find_path(view_, query.get()).has_value();
 }
 
 bool HeadEndModel::draw_deviation() {

@@ -14,6 +14,14 @@ namespace pomona {
 // About a second of searches. See kMaxSearchEffort for the unit.
 inline constexpr std::uint64_t kMaxPredictionEffort = 100'000'000;
 
+// When the random runs end.
+struct RunLimits {
+  // It applies until a setup has had to wait, to preempt or to move a partner.
+  std::uint64_t max_effort = kMaxPredictionEffort;
+  std::uint64_t max_contended_effort = kMaxPredictionEffort;
+  std::uint32_t min_run_count = 4;
+};
+
 struct ModelSetup {
   TunnelIndex index = 0;
   SetupKind kind = SetupKind::kRestoration;
@@ -29,14 +37,18 @@ class HeadEndModel {
     Mbps old_bandwidth_mbps = 0;
   };
 
-  // `initial` must outlive this object. No new path uses `failed_edges`.
-  explicit HeadEndModel(const NetworkModel& initial, std::span<const EdgeIndex> failed_edges = {});
+  // `initial` must outlive this object.
+  explicit HeadEndModel(const NetworkModel& initial);
+
+  // Starts a nominal run that depends on no earlier run, and in which no new path uses `failed_edges`. It
+  // costs time only for the tunnels that have changed.
+  void restart(std::span<const EdgeIndex> failed_edges = {});
 
   [[nodiscard]] NetworkModel& get_model() { return model_; }
   [[nodiscard]] const BandwidthView& get_view() const { return view_; }
   [[nodiscard]] PathFinder& get_finder() { return finder_; }
   [[nodiscard]] const std::set<TunnelIndex>& get_victims() const { return victims_; }
-  [[nodiscard]] std::size_t get_changed_tunnel_count() const { return changed_tunnels_.size(); }
+  [[nodiscard]] const std::set<TunnelIndex>& get_changed_tunnels() const { return changed_tunnels_; }
   [[nodiscard]] std::vector<TunnelIndex> list_down_tunnels() const;  // In the order of their setups.
   // The tunnels whose initial path uses a drained element.
   [[nodiscard]] const std::vector<TunnelIndex>& get_draining_tunnels() const { return draining_tunnels_; }
@@ -47,16 +59,22 @@ class HeadEndModel {
   [[nodiscard]] bool has_had_shortage() const { return has_had_shortage_ || has_contention_; }
   // The highest priority that has preempted in any run.
   [[nodiscard]] Priority get_preempting_priority() const { return preempting_priority_; }
+  // The edges on which this run has preempted, each with the highest priority that did.
+  [[nodiscard]] const std::map<EdgeIndex, Priority>& get_preemption_edges() const {
+    return preemption_edges_;
+  }
   // Every victim since the last call, also those that were down initially.
   std::vector<TunnelIndex> take_recent_victims() { return std::exchange(recent_victims_, {}); }
   std::vector<PathChange> take_path_changes() { return std::exchange(path_changes_, {}); }
 
-  // Returns every tunnel to its initial request and path, and returns whether another run is due.
-  // `max_effort` applies until a setup has had to wait, to preempt or to move a partner. The runs depend only
-  // on the model.
-  bool start_random_run(std::uint64_t max_effort = kMaxPredictionEffort);
-  // Returns whether there was such a setup, and the effort has allowed too few runs to rule out a race.
-  [[nodiscard]] bool has_too_few_runs() const;
+  // Returns every tunnel to its initial request and path, for a run that takes each best path.
+  void start_ordered_run();
+  // The same for a random run. Returns whether that is due. The runs depend only on the model.
+  bool start_random_run(const RunLimits& limits = {});
+  // Whether the effort has allowed too few runs to show a likely race.
+  [[nodiscard]] bool has_few_runs() const;
+  // The same, if a setup has also had to wait, to preempt or to move a partner.
+  [[nodiscard]] bool has_too_few_runs() const { return has_contention_ && has_few_runs(); }
   [[nodiscard]] std::uint32_t get_random_run_count() const { return random_run_count_; }
   // Whether the effort limit has ended the runs before a rare race would have shown.
   [[nodiscard]] bool is_sample_small() const;
@@ -81,10 +99,17 @@ class HeadEndModel {
   bool restore_tunnel(TunnelIndex index);
   bool move_tunnel(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave = {});
   bool relieve_congestion(TunnelIndex index);
+  // Returns whether one came up. Repeating it ends, because a tunnel preempts only lower priorities.
+  bool restore_down_tunnels();
+  // Whether the tunnel would have a path without any reservation and without its partners.
+  bool can_ever_fit(TunnelIndex index);
 
  private:
   using Exclusions = std::vector<EdgeIndex>;
 
+  [[nodiscard]] std::uint64_t get_search_effort() const {
+    return finder_.get_effort() + stale_finder_.get_effort();
+  }
   bool draw_deviation();
   std::uint32_t draw_exclusion_count();
   void exclude_random_edge(std::span<const EdgeIndex> edges, Exclusions& exclusions, PathQuery& query);
@@ -118,11 +143,13 @@ class HeadEndModel {
   bool has_shortage_ = false;              // In this run, a Path has been refused, or a tunnel preempted.
   bool has_had_shortage_ = false;
   Priority preempting_priority_ = kLowestPriority;
+  std::map<EdgeIndex, Priority> preemption_edges_;
   std::vector<TunnelIndex> recent_victims_;
   std::vector<PathChange> path_changes_;
 
   std::uint32_t random_run_count_ = 0;
   std::uint64_t other_effort_ = 0;  // Outside of searches.
+  std::uint64_t past_effort_ = 0;   // Of the searches before the last restart.
   std::mt19937 random_{random_run_count_};
   double deviation_probability_ = 0;
 };

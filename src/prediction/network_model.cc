@@ -31,6 +31,42 @@ void remove_one_index(std::vector<TunnelIndex>& indexes, TunnelIndex index) {
 
 }  // namespace
 
+LinkView make_link_view(const LinkSettings& settings) {
+  return {.name = settings.name,
+          .neighbor = settings.neighbor,
+          .capacity_mbps = settings.capacity_mbps,
+          .reservable_mbps = settings.reservable_mbps,
+          .srlgs = settings.srlgs,
+          .admin_groups = settings.admin_groups,
+          .metric = settings.metric,
+          .delay = settings.delay};
+}
+
+const LinkView* find_link_view(const LinkViews& links, const std::string& router, const std::string& name) {
+  const auto views = links.find(router);
+  if (views == links.end()) {
+    return nullptr;
+  }
+  const auto view = std::ranges::find(views->second, name, &LinkView::name);
+  return view == views->second.end() ? nullptr : &*view;
+}
+
+void keep_link_state(LinkView& link, const LinkView& previous) {
+  link.is_up = previous.is_up;
+  link.load_mbps = previous.load_mbps;
+  link.measured_delay = previous.measured_delay;
+  link.is_drained = previous.is_drained && previous.srlgs == link.srlgs;
+}
+
+std::vector<TunnelView> make_unsaved_views(std::span<const TunnelName> names) {
+  std::vector<TunnelView> views;
+  views.reserve(names.size());
+  for (const TunnelName& name : names) {
+    views.push_back({.name = name.name, .head_end = name.head_end});
+  }
+  return views;
+}
+
 void ReportedNetwork::add_database(DatabaseView database) {
   database_links = std::move(database.links);
   std::map<std::string, std::vector<LinkView>> unread_links;
@@ -269,6 +305,15 @@ std::vector<EdgeIndex> NetworkModel::resolve_path(RouterId head_end,
     node = graph_.get_edge(edges.back()).to;
   }
   return edges;
+}
+
+std::vector<std::string> NetworkModel::list_link_names(std::span<const EdgeIndex> edges) const {
+  std::vector<std::string> names;
+  names.reserve(edges.size());
+  for (const EdgeIndex edge : edges) {
+    names.emplace_back(graph_.get_link_name(edge));
+  }
+  return names;
 }
 
 ModelTunnel NetworkModel::resolve_tunnel(const TunnelView& view) const {

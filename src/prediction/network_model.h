@@ -13,9 +13,18 @@
 
 namespace pomona {
 
+using LinkViews = std::map<std::string, std::vector<LinkView>>;  // By router.
+
+// Returns a link that is down.
+LinkView make_link_view(const LinkSettings& settings);
+const LinkView* find_link_view(const LinkViews& links, const std::string& router, const std::string& name);
+// Gives a reconfigured link what is not part of its settings.
+void keep_link_state(LinkView& link, const LinkView& previous);
+std::vector<TunnelView> make_unsaved_views(std::span<const TunnelName> names);
+
 // What the routers that answer report.
 struct ReportedNetwork {
-  std::map<std::string, std::vector<LinkView>> links;  // By router. Reservation lists are not needed.
+  LinkViews links;  // Reservation lists are not needed.
   std::vector<TunnelView> tunnels;
   std::set<Drain> drains;
   std::map<Drain, std::set<std::string>> drain_routers;  // Those that have saved each drain.
@@ -63,6 +72,7 @@ class NetworkModel {
   // The result is empty if the graph lacks one of `links`.
   [[nodiscard]] std::vector<EdgeIndex> resolve_path(RouterId head_end,
                                                     std::span<const std::string> links) const;
+  [[nodiscard]] std::vector<std::string> list_link_names(std::span<const EdgeIndex> edges) const;
   // Returns the tunnel as it would be with the request in `view`, without a path.
   [[nodiscard]] ModelTunnel resolve_request(TunnelIndex index, const TunnelView& view) const;
   [[nodiscard]] Mbps get_reserved_mbps(EdgeIndex edge) const;

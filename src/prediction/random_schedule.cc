@@ -85,7 +85,7 @@ void RandomSchedule::cancel_events() {
 
 bool RandomSchedule::handle_tunnel(TunnelIndex index, const Review& review) {
   if (model_.get_tunnels()[index].edges.empty()) {
-    return head_ends_.restore_tunnel(index);
+    return !model_.get_tunnels()[index].is_saved || head_ends_.restore_tunnel(index);
   }
   const bool is_settled = review(index);
   return head_ends_.is_on_drain(index) ? head_ends_.move_tunnel(index, SetupKind::kDrainMove) : is_settled;

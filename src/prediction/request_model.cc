@@ -17,15 +17,6 @@ constexpr std::uint64_t kEffortPerView = 200;
 // Only the first runs check margins, which costs up to one more search for each request.
 constexpr std::uint32_t kMaxMarginRunCount = 8;
 
-std::vector<TunnelView> make_unsaved_views(std::span<const TunnelName> names) {
-  std::vector<TunnelView> views;
-  views.reserve(names.size());
-  for (const TunnelName& name : names) {
-    views.push_back({.name = name.name, .head_end = name.head_end});
-  }
-  return views;
-}
-
 const std::string& get_tunnel_name(const Command& command) {
   const auto* put = std::get_if<PutTunnel>(&command);
   const auto* deletion = std::get_if<DeleteTunnel>(&command);
@@ -52,7 +43,7 @@ RequestModel::RequestModel(const ReportedNetwork& state, RequestModelOptions opt
 bool RequestModel::start_random_run() {
   run_->schedule.cancel_events();
   record_victim_margins();
-  const bool is_due = head_ends_.start_random_run(kMaxUncontendedEffort);
+  const bool is_due = head_ends_.start_random_run({.max_effort = kMaxUncontendedEffort});
   begin_run();
   if (!is_due) {  // For has_refusal_margin.
     for (const TunnelIndex index : head_ends_.get_involved_tunnels()) {
@@ -461,10 +452,7 @@ TunnelView RequestModel::make_view(TunnelIndex index) {
   const ModelTunnel& tunnel = get_tunnel(index);
   TunnelView view = *tunnel.view;
   view.is_up = !tunnel.edges.empty();
-  view.path.clear();
-  for (const EdgeIndex edge : tunnel.edges) {
-    view.path.emplace_back(model_.get_graph().get_link_name(edge));
-  }
+  view.path = model_.list_link_names(tunnel.edges);
   if (view.is_up) {
     view.reason.reset();
   } else if (!view.reason && !run_->held_tunnels.contains(index)) {

@@ -21,4 +21,14 @@ ReportedNetwork read_live_routers(Application& application, LinksByRouter links,
   return state;
 }
 
+void add_live_database(Application& application, ReportedNetwork& network) {
+  for (const std::string& router : list_answering_routers(network.links)) {
+    if (ApiResult<DatabaseView> database =
+            application.get_client().call_router(router, make_database_call())) {
+      network.add_database(std::move(*database));
+      return;
+    }
+  }
+}
+
 }  // namespace pomona

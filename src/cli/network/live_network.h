@@ -13,5 +13,7 @@ inline constexpr std::string_view kIncompleteNetworkNote =
 ReportedNetwork read_live_network(Application& application, RouterErrors& unanswered);
 // The same for only the routers that `links` has.
 ReportedNetwork read_live_routers(Application& application, LinksByRouter links, RouterErrors& unanswered);
+// Adds the database of the first router of `network` that answers.
+void add_live_database(Application& application, ReportedNetwork& network);
 
 }  // namespace pomona

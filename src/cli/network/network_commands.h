@@ -1,4 +1,4 @@
-// The commands that show, audit, drain and predict a running network. docs/cli.md describes them.
+// The commands that show, audit and drain a running network. docs/cli.md describes them.
 #pragma once
 
 #include "cli/common/application.h"
@@ -12,7 +12,6 @@ void add_database_commands(Application& application);
 void add_events_command(Application& application);
 void add_drain_commands(Application& application);
 void add_check_command(Application& application);
-void add_plan_command(Application& application);
 void add_dashboard_command(Application& application);
 void add_forward_command(Application& application);
 

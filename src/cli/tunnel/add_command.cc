@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/common/router_query.h"
+#include "cli/tunnel/add_preview.h"
 #include "cli/tunnel/network_names.h"
 #include "cli/tunnel/tunnel_commands.h"
 #include "cli/tunnel/tunnel_options.h"
@@ -15,6 +16,7 @@ struct AddOptions {
   std::string head_end;
   TunnelPatch patch;
   bool is_dry_run = false;
+  bool must_survive = false;
   bool is_bidirectional = false;
   bool allows_replacement = false;
 };
@@ -27,24 +29,16 @@ struct Addition {
 };
 
 // One direction prints its own document, and two print {"forward", "reverse"}.
-void print_directions(const Application& application, const std::vector<Json>& directions,
-                      const std::function<void(const Json&)>& print_direction) {
+void print_directions(const Application& application, const std::vector<Json>& directions) {
   const Json document =
       directions.size() == 1 ? directions[0] : Json{{"forward", directions[0]}, {"reverse", directions[1]}};
   print_document(application.get_options().is_json, document, [&](const Json& /*document*/) {
-    print_direction(directions[0]);
+    print_tunnel(directions[0]);
     if (directions.size() > 1) {
       print_line("");
-      print_direction(directions[1]);
+      print_tunnel(directions[1]);
     }
   });
-}
-
-void print_preview(const Json& preview) {
-  print_fields(preview, {{"Path", "/path"},
-                         {"Metric", "/metric"},
-                         {"Path delay", "/path_delay_us"},
-                         {"Needs preemption", "/needs_preemption"}});
 }
 
 std::string find_head_end(Application& application, const AddOptions& options) {
@@ -174,18 +168,21 @@ ExitStatus add_tunnel(Application& application, const AddOptions& options) {
     additions.push_back(prepare_addition(application, options, {spec.tail_end, tunnel.name},
                                          reverse_tunnel_spec(tunnel.head_end, spec)));
   }
-  std::vector<Json> directions;
   if (options.is_dry_run) {
-    for (const Addition& addition : additions) {
-      directions.push_back(encode_reply(require_value(
-          submit_command(application, addition.tunnel.head_end, PreviewTunnel{tunnel.name, addition.spec}))));
-    }
-  } else if (options.is_bidirectional) {
+    std::vector<TunnelView> views;
+    std::ranges::transform(additions, std::back_inserter(views), [](const Addition& addition) {
+      return TunnelView{
+          .name = addition.tunnel.name, .head_end = addition.tunnel.head_end, .spec = addition.spec};
+    });
+    return preview_addition(application, std::move(views), options.must_survive);
+  }
+  std::vector<Json> directions;
+  if (options.is_bidirectional) {
     directions = add_both_directions(application, options, additions.front(), additions.back());
   } else {
     directions.push_back(encode_reply(require_write_result(submit_addition(application, additions.front()))));
   }
-  print_directions(application, directions, options.is_dry_run ? print_preview : print_tunnel);
+  print_directions(application, directions);
   return ExitStatus::kDone;
 }
 
@@ -201,7 +198,12 @@ void add_tunnel_add_command(Application& application) {
   add_tunnel_field_options(add, options->patch);
   add.get_option("--to")->required();
   add.get_option("--bandwidth")->required();
-  add.add_flag("--dry-run", options->is_dry_run, "Show the path, and reserve nothing");
+  CLI::Option* dry_run =
+      add.add_flag("--dry-run", options->is_dry_run,
+                   "Show the path and the tunnels that it would preempt, and reserve nothing");
+  add.add_flag("--survive", options->must_survive,
+               "Also show the tunnels that a single failure could then leave down")
+      ->needs(dry_run);
   add.add_flag("--bidirectional", options->is_bidirectional, "Add both directions, or neither");
   add.add_flag("--replace", options->allows_replacement, "Replace an existing tunnel of this name");
 }

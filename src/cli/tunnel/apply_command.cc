@@ -6,23 +6,19 @@
 #include <iostream>
 
 #include "cli/common/decimal_mark_option.h"
+#include "cli/network/live_network.h"
 #include "cli/tunnel/backup_paths.h"
 #include "cli/tunnel/change_report.h"
 #include "cli/tunnel/change_submitter.h"
 #include "cli/tunnel/drain_changes.h"
 #include "cli/tunnel/dry_run.h"
 #include "cli/tunnel/live_target.h"
+#include "cli/tunnel/table_input.h"
 #include "formats/backup/backup.h"
 #include "formats/files/files.h"
-#include "formats/topology_import/names.h"
-#include "formats/units/quantities.h"
 
 namespace pomona {
 namespace {
-
-// The columns that --refused adds. A corrected file of refused rows can be applied as it is.
-constexpr std::string_view kRowColumn = "original_row";
-constexpr std::string_view kRefusalColumn = "refusal";
 
 struct ApplyOptions {
   std::string path;
@@ -33,19 +29,11 @@ struct ApplyOptions {
   ChangeOptions changes;
 };
 
-TunnelRequestTable read_input_table(const ApplyOptions& options) {
-  return require_value(
-      read_tunnel_table(options.path, options.decimal_mark, make_valid_name).map_error([](std::string error) {
-        if (error.find(kAmbiguousNumberError) != std::string::npos) {
-          error += "\nPass --decimal-mark point if 2,500 means 2500, or --decimal-mark comma if it means 2.5";
-        }
-        return error;
-      }));
-}
-
 BackupRequests read_input(const ApplyOptions& options) {
-  BackupRequests input = options.changes.is_backup ? require_value(read_backup_requests(options.path))
-                                                   : BackupRequests{.tunnels = read_input_table(options)};
+  BackupRequests input =
+      options.changes.is_backup
+          ? require_value(read_backup_requests(options.path))
+          : BackupRequests{.tunnels = read_input_table(options.path, options.decimal_mark)};
   if (options.changes.prunes && !input.missing_routers.empty()) {
     throw CliError(ExitStatus::kUsage,
                    fmt::format("--prune needs a complete backup; {} lacks the tunnels of {}", options.path,
@@ -97,19 +85,7 @@ std::vector<std::string> list_input_warnings(const ApplyOptions& options, const 
     warnings.emplace_back(
         "the backup is from release 0.1.0 and has no checksums, so missing rows are not detected");
   }
-  for (const SkippedTunnelRow& row : input.tunnels.skipped_rows) {
-    warnings.push_back(
-        fmt::format("row {} is above the header, and is ignored: {}", row.row_number, row.excerpt));
-  }
-  for (const std::string& column : input.tunnels.ignored_columns) {
-    if (column != kRowColumn && column != kRefusalColumn) {
-      warnings.push_back(fmt::format("the unknown column \"{:.80}\" is ignored", column));
-    }
-  }
-  for (const auto& [label, name] : input.tunnels.router_names) {
-    warnings.push_back(
-        fmt::format("\"{:.80}\" is read as the router {}, as `topology import` names it", label, name));
-  }
+  std::ranges::move(list_table_warnings(input.tunnels), std::back_inserter(warnings));
   for (const auto& [router, error] : input.missing_routers) {
     warnings.push_back(fmt::format("the backup is partial, and lacks the tunnels of {}", router));
   }

@@ -79,14 +79,4 @@ void LiveTarget::report_progress(std::size_t answered_count, std::size_t total_c
   }
 }
 
-void add_live_database(Application& application, ReportedNetwork& network) {
-  for (const std::string& router : list_answering_routers(network.links)) {
-    if (ApiResult<DatabaseView> database =
-            application.get_client().call_router(router, make_database_call())) {
-      network.add_database(std::move(*database));
-      return;
-    }
-  }
-}
-
 }  // namespace pomona

@@ -28,7 +28,4 @@ class LiveTarget : public ChangeTarget {
   Duration last_report_time_{};
 };
 
-// Adds the database of the first router of `network` that answers.
-void add_live_database(Application& application, ReportedNetwork& network);
-
 }  // namespace pomona

@@ -44,6 +44,12 @@ void DistanceBounds::prepare_home_distances() {
   home_table_ = {.structure_version = graph_.get_structure_version()};
 }
 
+void DistanceBounds::prepare_landmarks() {
+  while (!graph_.get_nodes().empty() && (!is_current(landmark_table_) || landmark_count_ < kLandmarkCount)) {
+    add_landmark(0);
+  }
+}
+
 void DistanceBounds::select_source(NodeIndex source, bool has_waypoints) {
   const std::size_t node_count = graph_.get_nodes().size();
   source_ = source;

@@ -22,6 +22,7 @@ class DistanceBounds {
   DistanceBounds(const Graph& graph, RouterId home) : graph_(graph), home_(home) {}
 
   void prepare_home_distances();
+  void prepare_landmarks();
   [[nodiscard]] std::uint64_t get_home_distance(NodeIndex node) {
     prepare_home_distances();
     return is_current(home_table_) && node != kNoNode ? home_distances_[node] : 0;

@@ -19,6 +19,11 @@ void PathFinder::prepare_searches() {
   charge_new_expansions();
 }
 
+void PathFinder::prepare_landmarks() {
+  bounds_->prepare_landmarks();
+  charge_new_expansions();
+}
+
 std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQuery& query,
                                           const RiskSet* discouraged, std::uint64_t max_effort) {
   std::optional<Path> path = find_best_path(view, query, discouraged, max_effort);

@@ -26,6 +26,8 @@ class PathFinder {
   // Computes the distance bounds of the home router and allocates the searches' memory, if the graph's
   // structure changed. It costs one SPF run; call it when idle. Searches are correct without it.
   void prepare_searches();
+  // Computes the bounds for all other sources, after which no search depends on the earlier ones.
+  void prepare_landmarks();
 
   // Returns the best simple path that meets `query`, in the order that AdmissionLevel states. An unknown
   // source or destination (kNoNode) has no path. Each edge with a `discouraged` risk costs as much as a
