@@ -45,6 +45,16 @@ void require_local_process_faults(const Lab& lab, const Workload& workload) {
   }
 }
 
+std::map<std::string, std::string> list_router_hosts(const DeploymentPlan& plan) {
+  std::map<std::string, std::string> hosts;
+  if (plan.hosts.size() > 1) {
+    for (const auto& [router, placement] : plan.routers) {
+      hosts.emplace(router, placement.host);
+    }
+  }
+  return hosts;
+}
+
 Report measure_workload(const Lab& lab, const Workload& workload, const RunOptions& options) {
   require_local_process_faults(lab, workload);
   HostMonitor monitor(lab, options.failing_hosts);
@@ -65,7 +75,8 @@ Report measure_workload(const Lab& lab, const Workload& workload, const RunOptio
                               .report_progress = print_error_line,
                               .is_interrupted = is_interrupted,
                               .take_external_faults = take_host_faults,
-                              .other_client_prefix = options.other_client_prefix});
+                              .other_client_prefix = options.other_client_prefix,
+                              .router_hosts = list_router_hosts(lab.plan)});
   if (is_interrupted()) {
     throw CliError(ExitStatus::kFailed, "interrupted");
   }

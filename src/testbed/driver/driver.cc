@@ -4,6 +4,7 @@
 
 #include "testbed/driver/cut_evaluation.h"
 #include "testbed/driver/event_player.h"
+#include "testbed/driver/host_completions.h"
 #include "testbed/driver/initial_load.h"
 #include "verify/checks/convergence.h"
 #include "verify/checks/live_audit.h"
@@ -41,9 +42,10 @@ class Driver {
 
     report_progress(fmt::format("Requesting {} initial tunnels", workload_.tunnels.size()));
     const UnixTime load_start = testbed_.get_time();
-    InitialLoadReport load = request_initial_tunnels(observer_, client_, workload_.tunnels);
+    InitialLoadReport load = request_initial_tunnels(options_, observer_, client_, workload_.tunnels);
     report_.initial = std::move(load.requests);
     report_.initial_retries = std::move(load.retries);
+    report_.initial_hosts = std::move(load.hosts);
     report_.initial_duration = testbed_.get_time() - load_start;
     wait_for_convergence();
     const ResourceUsage initial_usage = testbed_.measure_resources();
@@ -53,6 +55,8 @@ class Driver {
     report_progress(fmt::format("{} initial tunnels are up; issuing {} events", report_.initial.acknowledged,
                                 workload_.events.size()));
     player_.play_events();
+    report_.origin = observer_.get_origin();
+    report_.initial_at = load_start - report_.origin;
 
     report_progress("Waiting for convergence, then auditing");
     audit_final_state();
@@ -203,6 +207,7 @@ class Driver {
     CutReport cut = evaluate_cut(graph_, record, testbed_.get_properties().has_link_delay);
     const UnixTime restored = std::min(record.time, observer_.get_origin() + record.at) + record.window;
     cut.requests = player_.summarize_overlapping_requests(record.time, restored);
+    cut.hosts = find_cut_completions(graph_, options_, record);
     cut.cost = sampler.compute_delta(record.time, restored);
     if (const StatusSweep* sweep =
             sampler.find_last_sweep(restored, record.next_topology_change.value_or(verify::kEndOfTime))) {

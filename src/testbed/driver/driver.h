@@ -21,7 +21,8 @@ struct DriverOptions {
   std::function<bool()> is_interrupted;
   // Returns the faults since the last call, in the order of their times. May be empty.
   std::function<std::vector<ExternalFault>()> take_external_faults;
-  std::string other_client_prefix;  // See CheckerOptions.
+  std::string other_client_prefix;                  // See CheckerOptions.
+  std::map<std::string, std::string> router_hosts;  // By router. Empty in a lab on one machine.
 };
 
 // Every router of `workload.topology` must be running, and no fault in force; the driver waits until all are

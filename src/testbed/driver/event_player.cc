@@ -2,10 +2,11 @@
 
 #include <fmt/core.h>
 
+#include "testbed/driver/host_completions.h"
+
 namespace pomona {
 namespace {
 
-constexpr Duration kProgressInterval = std::chrono::seconds(10);
 constexpr Duration kResourceSampleInterval = std::chrono::seconds(60);
 // Longer than a call to a busy router takes, and than the status sweep that precedes a failure.
 constexpr Duration kAnnouncementLead = std::chrono::milliseconds(700);
@@ -53,7 +54,6 @@ EventPlayer::EventPlayer(Testbed& testbed, const Workload& workload, const Drive
       observer_(observer),
       client_(client),
       bursts_(observer.get_schedule().get_burst_count()),
-      next_progress_at_(kProgressInterval),
       next_sample_at_(kResourceSampleInterval) {
   for (std::size_t index = 0; index < workload.events.size(); ++index) {
     if (const auto burst = observer.get_schedule().find_burst(index)) {
@@ -79,7 +79,10 @@ void EventPlayer::play_events() {
       index += issue_actions(index);
     }
     issued_count_ = index;
-    report_progress(event.at, index);
+    if (observer_.is_progress_due()) {
+      observer_.report_status(fmt::format("{:.0f} s: {} of {} events issued", to_seconds(event.at), index,
+                                          workload_.events.size()));
+    }
   }
   run_until(verify::kEndOfTime, [&] {
     return client_.get_pending_count() == 0 && pending_action_count_ == 0 && retries_.empty();
@@ -293,20 +296,6 @@ void EventPlayer::record_sample(std::size_t event_index, const RequestSample& sa
   }
 }
 
-void EventPlayer::report_progress(Duration at, std::size_t issued_count) {
-  if (options_.report_progress && at >= next_progress_at_) {
-    next_progress_at_ = at + kProgressInterval;
-    options_.report_progress(fmt::format("{:.0f} s: {} of {} events issued, {} violations", to_seconds(at),
-                                         issued_count, workload_.events.size(),
-                                         observer_.get_log().get_total_count()));
-    // A long run should not have to end to show what is wrong.
-    const auto violations = observer_.get_log().get_violations();
-    if (std::exchange(shown_violation_count_, violations.size()) < violations.size()) {
-      options_.report_progress(fmt::format("  {}: {}", violations.back().promise, violations.back().message));
-    }
-  }
-}
-
 // Measuring blocks the event loop. So it waits for outstanding replies first, and keeps clear of
 // measurements.
 void EventPlayer::sample_resources() {
@@ -332,12 +321,14 @@ void EventPlayer::fill_report(Report& report) {
   report.churn = summarize_churn();
   for (std::size_t index = 0; index < bursts_.size(); ++index) {
     const Burst& burst = bursts_[index];
-    report.bursts.push_back({.at = observer_.get_schedule().get_burst_time(index),
-                             .requests = summarize_requests(burst.samples),
-                             .duration = burst.last_acknowledged - burst.last_sent,
-                             .send_time = burst.last_sent - burst.first_sent,
-                             .cost = observer_.get_sampler().compute_delta(
-                                 burst.first_sent, burst.last_acknowledged + kBurstAftermath)});
+    report.bursts.push_back(
+        {.at = observer_.get_schedule().get_burst_time(index),
+         .requests = summarize_requests(burst.samples),
+         .duration = burst.last_acknowledged - burst.last_sent,
+         .send_time = burst.last_sent - burst.first_sent,
+         .hosts = find_request_completions(observer_.get_graph(), options_, burst.samples, burst.first_sent),
+         .cost = observer_.get_sampler().compute_delta(burst.first_sent,
+                                                       burst.last_acknowledged + kBurstAftermath)});
   }
   report.time_series = time_series_;
   report.observation.max_issue_lag = max_issue_lag_;

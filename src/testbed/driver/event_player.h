@@ -55,7 +55,6 @@ class EventPlayer {
   void issue_drain(const WorkloadAction& action);
   [[nodiscard]] std::vector<RouterCommand> make_commands(const WorkloadAction& action) const;
   void record_sample(std::size_t event_index, const RequestSample& sample);
-  void report_progress(Duration at, std::size_t issued_count);
   void sample_resources();
   [[nodiscard]] ChurnReport summarize_churn() const;
 
@@ -78,8 +77,6 @@ class EventPlayer {
   Duration max_issue_lag_{};
   Duration max_cut_time_{};
   Duration max_process_action_time_{};
-  Duration next_progress_at_;
-  std::size_t shown_violation_count_ = 0;
   Duration next_sample_at_;
   std::vector<ResourceSample> time_series_;
   std::size_t sampled_churn_count_ = 0;

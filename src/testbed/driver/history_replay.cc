@@ -11,6 +11,7 @@ void HistoryReplay::replay_items(UnixTime watermark) {
     congestion_.process_item(replayed_time_, entry.mapped());
     drains_.process_item(replayed_time_, entry.mapped());
     checker_.process_item(replayed_time_, entry.mapped());
+    ++processed_count_;
   }
 }
 

@@ -2,6 +2,8 @@
 // feeds them to the checker and the recorders.
 #pragma once
 
+#include <atomic>
+
 #include "testbed/driver/congestion_recorder.h"
 #include "testbed/driver/cut_recorder.h"
 #include "testbed/driver/drain_recorder.h"
@@ -26,6 +28,8 @@ class HistoryReplay {
 
   void finish_history(UnixTime time);
 
+  // Any thread may call it.
+  [[nodiscard]] std::size_t get_processed_count() const { return processed_count_; }
   [[nodiscard]] const verify::HistoryChecker& get_checker() const { return checker_; }
   [[nodiscard]] verify::HistoryChecker& get_checker() { return checker_; }
   [[nodiscard]] const CutRecorder& get_cuts() const { return cuts_; }
@@ -39,6 +43,7 @@ class HistoryReplay {
   DrainRecorder drains_;
   std::multimap<UnixTime, verify::HistoryItem> buffer_;
   UnixTime replayed_time_;
+  std::atomic<std::size_t> processed_count_ = 0;
 };
 
 }  // namespace pomona

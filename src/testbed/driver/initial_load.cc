@@ -1,6 +1,10 @@
 #include "testbed/driver/initial_load.h"
 
+#include <fmt/core.h>
+
 #include <numeric>
+
+#include "testbed/driver/host_completions.h"
 
 namespace pomona {
 namespace {
@@ -39,6 +43,9 @@ class WaveSender {
       send_wave(wave);
       observer_.run_until_done([&] { return client_.get_pending_count() <= wave_size_ / kTailDivisor; });
       adapt_wave_size();
+      if (observer_.is_progress_due()) {
+        observer_.report_status(fmt::format("{} initial requests remain", indices.size()));
+      }
     }
     observer_.run_until_done([&] { return client_.get_pending_count() == 0; });
   }
@@ -76,8 +83,8 @@ class WaveSender {
 
 }  // namespace
 
-InitialLoadReport request_initial_tunnels(Observer& observer, RequestClient& client,
-                                          std::span<const TunnelRequest> tunnels) {
+InitialLoadReport request_initial_tunnels(const DriverOptions& options, Observer& observer,
+                                          RequestClient& client, std::span<const TunnelRequest> tunnels) {
   std::vector<std::size_t> indices(tunnels.size());
   std::iota(indices.begin(), indices.end(), 0);
   // A tunnel that names another in diverse_from follows it.
@@ -86,6 +93,7 @@ InitialLoadReport request_initial_tunnels(Observer& observer, RequestClient& cli
     return std::tuple(!spec.constraints.diverse_from.empty(), spec.priority, -spec.bandwidth_mbps);
   });
   InitialLoadReport report;
+  const UnixTime start = observer.get_time();
   WaveSender sender(observer, client, tunnels);
   const std::vector<RequestSample>& samples = sender.get_samples();
   for (std::size_t attempt = 1;; ++attempt) {
@@ -100,6 +108,7 @@ InitialLoadReport request_initial_tunnels(Observer& observer, RequestClient& cli
     observer.run_until_time(client.get_last_reply_time() + kRetryDelay);
   }
   report.requests = summarize_requests(samples);
+  report.hosts = find_request_completions(observer.get_graph(), options, samples, start);
   return report;
 }
 

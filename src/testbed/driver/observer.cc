@@ -1,5 +1,7 @@
 #include "testbed/driver/observer.h"
 
+#include <fmt/core.h>
+
 #include "verify/access/fan_out.h"
 
 namespace pomona {
@@ -16,6 +18,7 @@ constexpr Duration kPrefetchLead = 2 * kTick;
 // A host's return is noticed late, and must enter the history before the events that it causes.
 constexpr Duration kMaxReturnBackdating = milliseconds(3000);
 constexpr Duration kReplayInterval = milliseconds(200);
+constexpr Duration kProgressInterval = std::chrono::seconds(10);
 
 Duration estimate_sweep_lead(const TestbedProperties& properties, std::size_t router_count) {
   return properties.is_simulated ? milliseconds(2) : milliseconds(100 + (router_count / 4));
@@ -57,7 +60,8 @@ Observer::Observer(Testbed& testbed, const Workload& workload, const DriverOptio
       replay_(graph_, workload.events, make_checker_options(properties_, options, settings_), log_),
       replay_worker_(replay_, /*uses_thread=*/!properties_.is_simulated),
       collector_(testbed, graph_, replay_worker_, log_),
-      sampler_(testbed, graph_, faults_, replay_worker_) {}
+      sampler_(testbed, graph_, faults_, replay_worker_),
+      last_status_time_(testbed.get_time()) {}
 
 bool Observer::run_until(UnixTime deadline, const std::function<bool()>& is_done) {
   do {
@@ -103,7 +107,7 @@ void Observer::record_replicas() {
 }
 
 void Observer::start_schedule() {
-  origin_ = last_action_time_ = next_work_time_ = testbed_.get_time();
+  origin_ = last_status_time_ = last_action_time_ = next_work_time_ = testbed_.get_time();
   for (const Duration at : schedule_.get_sweep_times()) {
     if (at > Duration::zero()) {
       sampler_.schedule_sweep(*origin_ + at);
@@ -130,6 +134,21 @@ void Observer::record_actions(UnixTime time, verify::InjectedActions entry) {
     }
   }
   replay_worker_.add_item(time, std::move(entry));
+}
+
+bool Observer::is_progress_due() const {
+  return options_.report_progress && testbed_.get_time() >= last_status_time_ + kProgressInterval;
+}
+
+void Observer::report_status(std::string_view text) {
+  last_status_time_ = testbed_.get_time();
+  options_.report_progress(fmt::format("{}, {} violations, {} history entries to check", text,
+                                       log_.get_total_count(), replay_worker_.get_backlog_size()));
+  // A long run should not have to end to show what is wrong.
+  const auto violations = log_.get_violations();
+  if (std::exchange(shown_violation_count_, violations.size()) < violations.size()) {
+    options_.report_progress(fmt::format("  {}: {}", violations.back().promise, violations.back().message));
+  }
 }
 
 UnixTime Observer::run_background_work() {

@@ -42,6 +42,12 @@ class Observer {
 
   void set_burst_active(bool is_active) { is_burst_active_ = is_active; }
 
+  // Whether the last status line, or time 0, is long enough ago for another.
+  [[nodiscard]] bool is_progress_due() const;
+  // Reports `text` with the state of the checks, and then the latest violation if it is new.
+  void report_status(std::string_view text);
+
+  [[nodiscard]] UnixTime get_time() const { return testbed_.get_time(); }
   [[nodiscard]] UnixTime get_origin() const { return origin_.value(); }
   [[nodiscard]] UnixTime get_last_action_time() const { return last_action_time_; }
   [[nodiscard]] const verify::NetworkGraph& get_graph() const { return graph_; }
@@ -76,6 +82,8 @@ class Observer {
   UnixTime next_work_time_;
   UnixTime last_replay_time_;  // When the last job of the replay started.
   UnixTime replay_limit_ = verify::kEndOfTime;
+  UnixTime last_status_time_;
+  std::size_t shown_violation_count_ = 0;
   std::size_t next_prefetch_index_ = 0;
   bool is_burst_active_ = false;
   std::set<verify::RouterIndex> lost_routers_;  // Those of the hosts that do not answer.

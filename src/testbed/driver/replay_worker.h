@@ -19,9 +19,14 @@ class ReplayWorker {
   ReplayWorker(HistoryReplay& replay, bool uses_thread) : replay_(replay), uses_thread_(uses_thread) {}
 
   // Keeps the entry for the next job. It never waits.
-  void add_item(UnixTime time, verify::HistoryItem item) { entries_.emplace_back(time, std::move(item)); }
+  void add_item(UnixTime time, verify::HistoryItem item) {
+    entries_.emplace_back(time, std::move(item));
+    ++added_count_;
+  }
 
   [[nodiscard]] bool is_busy() const;
+  // The entries that are not yet processed, including those after the watermark.
+  [[nodiscard]] std::size_t get_backlog_size() const { return added_count_ - replay_.get_processed_count(); }
 
   // Starts to process the entries before `watermark`. If the worker is busy, it first waits for that job.
   void start_job(UnixTime watermark);
@@ -35,6 +40,7 @@ class ReplayWorker {
   HistoryReplay& replay_;
   bool uses_thread_;
   Entries entries_;
+  std::size_t added_count_ = 0;
   std::future<void> job_;
 };
 

@@ -18,6 +18,14 @@ struct RequestReport {
   std::map<std::string, std::size_t> errors;  // Refusals by reason code, and failures by error code.
 };
 
+// What the head-ends of one host finished in a phase.
+struct HostCompletion {
+  std::size_t tunnel_count = 0;
+  Duration last{};  // From the start of the phase.
+};
+
+using HostCompletions = std::map<std::string, HostCompletion>;  // By host. Empty in a lab on one machine.
+
 struct ChurnReport {
   RequestReport requests;
   Percentiles over_round_trip;  // Latency less the round trip of the tunnel's path, outside cuts and bursts.
@@ -36,6 +44,7 @@ struct BurstReport {
   RequestReport requests;
   Duration duration{};   // From the last request to the last acknowledgment.
   Duration send_time{};  // From the first request to the last.
+  HostCompletions hosts;
   CounterDelta cost;
 };
 
@@ -87,6 +96,7 @@ struct CutReport {
   std::optional<Duration> routes_converged;
   RestorationBreakdown all_restored;
   RestorationBreakdown slowest_percent;
+  HostCompletions hosts;
   CounterDelta cost;
   std::vector<CurvePoint> restored_curve;
   std::vector<CurvePoint> floor_curve;
@@ -164,7 +174,10 @@ struct Report {
   std::size_t cores = 0;
   RequestReport initial;
   std::map<std::string, std::size_t> initial_retries;  // By the error code of the attempt that was repeated.
+  UnixTime origin;                                     // Time 0.
+  Duration initial_at{};                               // Negative.
   Duration initial_duration{};
+  HostCompletions initial_hosts;
   ChurnReport churn;
   std::vector<BurstReport> bursts;
   std::vector<CutReport> cuts;

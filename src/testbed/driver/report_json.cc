@@ -69,6 +69,14 @@ Document encode_cost(const CounterDelta& cost) {
   return {{"window_ms", encode_time(cost.window)}, {"counters", cost.counters}};
 }
 
+Document encode_hosts(const HostCompletions& hosts) {
+  Document document = Document::object();
+  for (const auto& [host, completion] : hosts) {
+    document[host] = {{"tunnels", completion.tunnel_count}, {"last_ms", encode_time(completion.last)}};
+  }
+  return document;
+}
+
 Document encode_churn(const ChurnReport& churn) {
   Document document = encode_requests(churn.requests);
   document["over_round_trip_ms"] = encode_percentiles(churn.over_round_trip);
@@ -84,6 +92,7 @@ Document encode_burst(const BurstReport& burst) {
                    {"send_ms", encode_time(burst.send_time)},
                    {"flood_frames", encode_counter(burst.cost, "flood_frames")},
                    {"record_copies", encode_counter(burst.cost, "record_copies")},
+                   {"hosts", encode_hosts(burst.hosts)},
                    {"cost", encode_cost(burst.cost)}});
   return document;
 }
@@ -141,6 +150,7 @@ Document encode_cut(const CutReport& cut) {
           {"has_event_gaps", cut.has_event_gaps},
           {"all_restored", encode_breakdown(cut.all_restored)},
           {"slowest_percent", encode_breakdown(cut.slowest_percent)},
+          {"hosts", encode_hosts(cut.hosts)},
           {"cost", encode_cost(cut.cost)},
           {"restored_curve", encode_curve(cut.restored_curve)},
           {"floor_curve", encode_curve(cut.floor_curve)}};
@@ -213,13 +223,16 @@ Document encode_violation(const ReportedViolation& violation) {
 std::string format_report_json(const Report& report) {
   Document initial = encode_requests(report.initial);
   initial["retries"] = report.initial_retries;
+  initial["at_ms"] = encode_time(report.initial_at);
   initial["duration_ms"] = encode_time(report.initial_duration);
+  initial["hosts"] = encode_hosts(report.initial_hosts);
   initial["cpu_s"] = encode_measurement(to_seconds(report.initial_cpu_time));
   const Document document{{"workload", report.workload},
                           {"testbed", report.is_simulated ? "sim" : "lab"},
                           {"routers", report.routers},
                           {"links", report.links},
                           {"cores", report.cores},
+                          {"time_0_unix_us", report.origin.time_since_epoch().count()},
                           {"initial", initial},
                           {"churn", encode_churn(report.churn)},
                           {"bursts", encode_list(report.bursts, encode_burst)},

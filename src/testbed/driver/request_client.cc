@@ -28,10 +28,11 @@ RequestReport summarize_requests(std::span<const RequestSample> samples) {
 
 void RequestClient::send_command(const std::string& head_end, Command command, SampleHandler handler) {
   const UnixTime sent = testbed_.get_time();
-  const std::uint64_t number = record_call(sent, head_end, command);
+  const verify::RouterIndex router = graph_.find_router(head_end).value();
+  const std::uint64_t number = record_call(sent, router, command);
   testbed_.submit_command(head_end, std::move(command),
-                          [this, sent, number, handler = std::move(handler)](const Reply& reply) {
-                            handler(0, record_reply(sent, number, reply));
+                          [this, sent, router, number, handler = std::move(handler)](const Reply& reply) {
+                            handler(0, record_reply(sent, router, number, reply));
                           });
 }
 
@@ -59,34 +60,37 @@ void RequestClient::send_tunnels(std::span<const TunnelRequest* const> requests,
 void RequestClient::send_batch(const std::string& head_end, std::span<const TunnelRequest* const> requests,
                                std::vector<std::size_t> indices, const SampleHandler& handler) {
   const UnixTime sent = testbed_.get_time();
+  const verify::RouterIndex router = graph_.find_router(head_end).value();
   const std::uint64_t first_number = call_count_;
   std::vector<PutTunnel> batch;
   for (const std::size_t index : indices) {
     batch.push_back({.name = requests[index]->name, .spec = requests[index]->spec});
-    record_call(sent, head_end, batch.back());
+    record_call(sent, router, batch.back());
   }
   testbed_.submit_batch(head_end, std::move(batch),
-                        [this, sent, first_number, handler, indices = std::move(indices)](
+                        [this, sent, router, first_number, handler, indices = std::move(indices)](
                             std::size_t position, const Reply& reply) {
-                          handler(indices[position], record_reply(sent, first_number + position, reply));
+                          handler(indices[position],
+                                  record_reply(sent, router, first_number + position, reply));
                         });
 }
 
-std::uint64_t RequestClient::record_call(UnixTime sent, const std::string& head_end, const Command& command) {
+std::uint64_t RequestClient::record_call(UnixTime sent, verify::RouterIndex head_end,
+                                         const Command& command) {
   ++pending_count_;
-  replay_.add_item(
-      sent, verify::make_client_call(call_count_, graph_.find_router(head_end).value(), command).value());
+  replay_.add_item(sent, verify::make_client_call(call_count_, head_end, command).value());
   return call_count_++;
 }
 
-RequestSample RequestClient::record_reply(UnixTime sent, std::uint64_t number, const Reply& reply) {
+RequestSample RequestClient::record_reply(UnixTime sent, verify::RouterIndex head_end, std::uint64_t number,
+                                          const Reply& reply) {
   --pending_count_;
   last_reply_time_ = testbed_.get_time();
   verify::ClientReply entry = verify::make_client_reply(number, reply);
   entry.client_delay = testbed_.get_client_delay();
   max_client_delay_ = std::max(max_client_delay_, entry.client_delay);
   replay_.add_item(last_reply_time_, std::move(entry));
-  RequestSample sample{.sent = sent, .latency = last_reply_time_ - sent};
+  RequestSample sample{.head_end = head_end, .sent = sent, .latency = last_reply_time_ - sent};
   if (!reply) {
     sample.error = reply.error().code;
     if (sample.error == ErrorCode::kRefused && reply.error().reason) {

@@ -11,6 +11,7 @@ inline constexpr std::size_t kMaxAttemptCount = 5;
 inline constexpr Duration kRetryDelay = std::chrono::seconds(1);
 
 struct RequestSample {
+  verify::RouterIndex head_end = 0;
   UnixTime sent;
   Duration latency{};
   std::optional<Duration> path_delay;  // Of an acknowledged add or resize.
@@ -42,8 +43,9 @@ class RequestClient {
  private:
   void send_batch(const std::string& head_end, std::span<const TunnelRequest* const> requests,
                   std::vector<std::size_t> indices, const SampleHandler& handler);
-  std::uint64_t record_call(UnixTime sent, const std::string& head_end, const Command& command);
-  RequestSample record_reply(UnixTime sent, std::uint64_t number, const Reply& reply);
+  std::uint64_t record_call(UnixTime sent, verify::RouterIndex head_end, const Command& command);
+  RequestSample record_reply(UnixTime sent, verify::RouterIndex head_end, std::uint64_t number,
+                             const Reply& reply);
 
   Testbed& testbed_;
   const verify::NetworkGraph& graph_;

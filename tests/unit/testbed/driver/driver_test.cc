@@ -225,6 +225,31 @@ TEST_F(DriverTest, SeparatesBurstsFromChurnAndRefusalsFromFailures) {
   EXPECT_EQ(document["violations"], nlohmann::json::array());
 }
 
+TEST_F(DriverTest, ReportsWhenTheHeadEndsOfEachHostFinished) {
+  options.router_hosts = {{"a", "west"}, {"b", "west"}, {"c", "east"}, {"d", "east"}};
+  workload.tunnels.push_back({"back", "d", {.tail_end = "c", .bandwidth_mbps = 1}});
+  const Report report = run_without_violation({{1s, CutAction{target}}, {4s, RepairAction{target}}});
+  const auto document = nlohmann::json::parse(format_report_json(report));
+  EXPECT_EQ(document["initial"]["hosts"]["east"]["tunnels"], 1);
+  EXPECT_EQ(document["initial"]["hosts"]["west"]["last_ms"], document["initial"]["latency_ms"]["max"]);
+  const auto& cut = document["cuts"].at(0);
+  EXPECT_EQ(cut["hosts"],
+            (nlohmann::json{{"west", {{"tunnels", 8}, {"last_ms", cut["restore_ms"]["max"]}}}}));
+  EXPECT_EQ(report.origin + 1s, testbed.get_action_times().at(0));
+  EXPECT_LE(report.initial_at, -report.initial_duration);
+}
+
+TEST_F(DriverTest, ReportsProgressDuringASlowInitialLoad) {
+  for (int index = 8; index < 100; ++index) {
+    workload.tunnels.push_back(make_request("t" + std::to_string(index), 1));
+  }
+  testbed.set_timed_out_batch_count(3);
+  std::vector<std::string> lines;
+  options.report_progress = [&](std::string_view line) { lines.emplace_back(line); };
+  run_events({});
+  EXPECT_THAT(lines, Contains(testing::StartsWith("64 initial requests remain, 0 violations, ")));
+}
+
 TEST_F(DriverTest, ComparesCongestionReliefWithThePlanner) {
   const Report report =
       run_without_violation({{1s, SetLoadAction{"ab", "a", 300}}, {1010ms, SetLoadAction{"bd", "b", 500}}});
