@@ -55,3 +55,22 @@ A list now takes the stream if the age that the previous one gave is within 500 
 Those lists wake their receivers again. **The idle figures above precede this change.**
 
 Under 1% of emulated loss, 40 real links of 150 ms lost no adjacency in 180 s with 549 requests. 5 of their 80 ends had lost one while the lab started, which was not traced.
+
+## Ages on lossy links
+
+The stream is the wrong refuge for urgent ages. A lost segment stalls it for longer than a long path's slack, and without loss it wakes a receiver on most links at every tick.
+
+**The receiver knows when ages are missing.** Its evidence then passes its own limit, which is at least 200 ms before the expiry. So it asks, and a link that loses nothing pays nothing.
+The requests of a path do not add up: each hop's limit follows that of the next by a round trip and the allowance, and a link that was asked stays on the stream for a while.
+A round trip over 100 ms would leave too little time, so such a link keeps urgent ages on the stream.
+
+The simulator's `LossyRing`: 12 bursts of 4 tunnels from each router, over 60 s. The figures are the tunnels that read down at least once, in four seeds. No adjacency ended.
+
+| Variant | 24 routers, 2% loss | 5% | 52 routers, 1% | 2% |
+| --- | --- | --- | --- | --- |
+| Before: urgent ages on the stream | 82, 55, 22, 81 | 440, 276, 376, 354 | 495, 271, 272, 521 | 1,008, 974, 785, 973 |
+| **Requests, copies by datagram, and separate datagrams for unacknowledged labels** | 0, 0, 0, 0 | 0, 0, 0, 0 | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| ... without the requests | 7, 1, 0, 10 | 17, 0, 4, 67 | 4, 7, 0, 255 | 159, 126, 40, 35 |
+| ... without the separate datagrams | 18, 0, 12, 3 | 191, 101, 134, 143 | 19, 27, 155, 257 | 233, 364, 368, 288 |
+
+I had guessed that the stalls also shrink the send window until it holds the ages back. Ignoring the link's measured rate changed nothing in these runs, so the window was left alone.

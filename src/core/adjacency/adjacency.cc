@@ -178,12 +178,13 @@ TimePoint Adjacency::get_send_time() const {
 TimePoint Adjacency::get_stream_time() const {
   return std::min({get_poll_time(), connection_->pacer.get_send_time(may_send_payload()),
                    may_probe_delay() ? delay_monitor_.get_probe_time() : kNever,
-                   has_restart_notice() ? TimePoint{} : kNever});
+                   has_restart_notice() || connection_->is_age_request_due ? TimePoint{} : kNever});
 }
 
 bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
   Connection& connection = *connection_;
-  const bool is_keepalive = !has_handshake_message(now) && !has_restart_notice();
+  const bool is_keepalive =
+      !has_handshake_message(now) && !has_restart_notice() && !connection.is_age_request_due;
   if (!std::exchange(connection.has_sent_hello, true)) {
     wire::Hello& hello = *frame.mutable_hello();
     hello.set_min_version(kMinProtocolVersion);
@@ -213,6 +214,7 @@ void Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
   connection.pacer.finish_frame(frame, now, may_send_payload());
   connection.restart.finish_frame(frame, is_signaling_sent());
   connection.sent_signaling_count += has_signaling_part(frame) ? 1 : 0;
+  record_assignments(frame);
   // Ages alone can keep a socket full. Other payload then joins them, within the window.
   if (!connection.is_writable) {
     connection.blocked_age_bytes += measure_age_bytes(frame);
@@ -221,6 +223,15 @@ void Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
   const bool is_probe = may_probe_delay() && delay_monitor_.take_probe(now);
   if (take_poll(now) || is_probe) {
     frame.mutable_lease()->set_requests_ack(true);
+  }
+  if (std::exchange(connection.is_age_request_due, false)) {
+    frame.mutable_lease()->set_requests_ages(true);
+    frame.mutable_lease()->set_requests_ack(frame.lease().requests_ack() ||
+                                            connection.datagrams.has_recent_loss(now));
+    connection.datagram_need = DatagramNeed::kAgeRequest;
+  }
+  if (!frame.lsp_ages().empty() && suspects_loss(now)) {
+    connection.repeated_ages.assign(frame.lsp_ages().begin(), frame.lsp_ages().end());
   }
   if (connection.silence.get_expiry() != kNever) {
     update_expiry();

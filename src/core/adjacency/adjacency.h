@@ -11,6 +11,7 @@
 #include "core/adjacency/delay_monitor.h"
 #include "core/adjacency/flap_damper.h"
 #include "core/adjacency/frame_pacer.h"
+#include "core/adjacency/label_assignments.h"
 #include "core/adjacency/lease.h"
 #include "core/adjacency/restart_handshake.h"
 #include "core/adjacency/silence_timer.h"
@@ -67,9 +68,14 @@ class Adjacency {
   [[nodiscard]] AgeOrigin get_age_origin(const wire::Lease& message) const;
   // Returns the ages that have waited for the frames handled so far.
   std::vector<EarlyAges> take_early_ages();
+  // Asks the peer for its ages on the stream and by datagram, unless no datagram has ever arrived.
+  void request_ages();
+  // Whether ages that are close to their limits must not rely on a datagram and the peer's request.
+  [[nodiscard]] bool needs_redundant_ages(TimePoint now) const;
   // Replaces finish_frame for a frame that is only a keepalive, unless it returns false.
   bool send_as_datagrams(wire::Frame& frame, TimePoint now, std::vector<LinkFrame>& datagrams);
-  // Follows finish_frame. If that frame had the keepalive of a tick, a datagram renews the lease too.
+  // Follows finish_frame. If that frame had the keepalive of a tick, a datagram renews the lease too. On a
+  // link that may be losing packets, it also repeats the ages.
   void add_due_datagram(TimePoint now, std::vector<LinkFrame>& datagrams);
 
   [[nodiscard]] LinkId get_link() const { return link_; }
@@ -122,18 +128,20 @@ class Adjacency {
   void import_measurements(Duration measured_delay, TimePoint stable_time);
 
  private:
-  enum class DatagramNeed : std::uint8_t { kNone, kKeepalive, kPoll };
+  enum class DatagramNeed : std::uint8_t { kNone, kKeepalive, kPoll, kAgeRequest };
 
   struct Connection {
     Lease lease;
     FramePacer pacer;
     RestartHandshake restart;
     DatagramPath datagrams;
+    LabelAssignments assignments;
     SilenceTimer silence;
     TimePoint expiry;  // update_expiry computes these two.
     TimePoint poll_time = kNever;
     TimePoint heartbeat_time = kNever;
-    std::uint64_t sent_signaling_count = 0;  // The frames with signaling.
+    std::vector<std::uint32_t> repeated_ages;  // From finish_frame, for add_due_datagram.
+    std::uint64_t sent_signaling_count = 0;    // The frames with signaling.
     std::uint64_t received_signaling_count = 0;
     std::uint64_t nonce = 0;
     std::uint64_t boot_id = 0;
@@ -151,6 +159,7 @@ class Adjacency {
     bool is_outbound_broken = false;
     bool is_stream_stalled = false;  // Only datagrams have reached the peer for seconds.
     bool has_polled = false;         // Since `poll_time`.
+    bool is_age_request_due = false;
     bool has_sent_timers = false;
     bool has_sent_hello = false;
     bool has_sent_ready = false;
@@ -181,7 +190,13 @@ class Adjacency {
   [[nodiscard]] bool has_handshake_message(TimePoint now) const;
   [[nodiscard]] bool is_signaling_sent() const;
   [[nodiscard]] bool has_restart_notice() const;
-  void add_datagram(wire::Frame& frame, TimePoint now, std::vector<LinkFrame>& datagrams);
+  void record_assignments(const wire::Frame& frame);
+  // Whether datagrams have worked on this connection, but packets may be lost now.
+  [[nodiscard]] bool suspects_loss(TimePoint now) const;
+  // These two send `frame`, which is only a keepalive. The first splits its ages.
+  void add_datagrams(wire::Frame& frame, TimePoint now, std::vector<LinkFrame>& datagrams);
+  void add_datagram(wire::Frame& frame, std::uint64_t signaling_count, TimePoint now,
+                    std::vector<LinkFrame>& datagrams);
 
   // In adjacency_liveness.cc.
   tl::expected<void, std::string> handle_lease(const wire::Lease& message, TimePoint now,

@@ -7,6 +7,8 @@ namespace {
 constexpr int kAgesPerDatagram = 256;
 // A longer list could overflow the peer's socket, which all its links share.
 constexpr int kMaxDatagramsPerList = 16;
+// The answer to a request for ages must arrive before evidence that has reached its limit expires.
+constexpr Duration kMaxRequestRoundTrip = (kMaxEvidenceAge - kTargetEvidenceAge) / 2;
 
 }  // namespace
 
@@ -54,17 +56,7 @@ bool Adjacency::send_as_datagrams(wire::Frame& frame, TimePoint now, std::vector
     return false;
   }
   connection.pacer.remove_ages_of_unsent_resvs(frame);
-  if (frame.lsp_ages_size() <= kAgesPerDatagram) {
-    add_datagram(frame, now, datagrams);
-    return true;
-  }
-  const std::vector<std::uint32_t> ages(frame.lsp_ages().begin(), frame.lsp_ages().end());
-  for (auto first = ages.begin(); first != ages.end(); first += frame.lsp_ages_size()) {
-    frame.mutable_lsp_ages()->Assign(first,
-                                     first + std::min<std::ptrdiff_t>(kAgesPerDatagram, ages.end() - first));
-    add_datagram(frame, now, datagrams);
-    frame.clear_flooding();
-  }
+  add_datagrams(frame, now, datagrams);
   return true;
 }
 
@@ -73,23 +65,82 @@ bool Adjacency::send_as_datagrams(wire::Frame& frame, TimePoint now, std::vector
 void Adjacency::add_due_datagram(TimePoint now, std::vector<LinkFrame>& datagrams) {
   Connection& connection = *connection_;
   const DatagramNeed need = std::exchange(connection.datagram_need, DatagramNeed::kNone);
-  if (need == DatagramNeed::kNone || !is_up() || !connection.datagrams.is_worth_sending(now) ||
-      (connection.datagrams.is_confirmed() && (is_overloaded_ || has_small_window()))) {
+  std::vector<std::uint32_t> ages = std::exchange(connection.repeated_ages, {});
+  const bool is_lease_needed = need != DatagramNeed::kNone && (!connection.datagrams.is_confirmed() ||
+                                                               (!is_overloaded_ && !has_small_window()));
+  if ((!is_lease_needed && ages.empty()) || !is_up() || !connection.datagrams.is_worth_sending(now)) {
     return;
   }
   wire::Frame frame;
   fill_lease(*frame.mutable_lease(), now);
-  frame.mutable_lease()->set_requests_ack(need == DatagramNeed::kPoll);
-  add_datagram(frame, now, datagrams);
+  frame.mutable_lease()->set_requests_ack(
+      need == DatagramNeed::kPoll ||
+      (need == DatagramNeed::kAgeRequest && connection.datagrams.has_recent_loss(now)));
+  frame.mutable_lease()->set_requests_ages(need == DatagramNeed::kAgeRequest);
+  ages.resize(std::min<std::size_t>(ages.size(), kAgesPerDatagram * kMaxDatagramsPerList));
+  frame.mutable_lsp_ages()->Assign(ages.begin(), ages.end());
+  add_datagrams(frame, now, datagrams);
 }
 
-void Adjacency::add_datagram(wire::Frame& frame, TimePoint now, std::vector<LinkFrame>& datagrams) {
+void Adjacency::request_ages() {
+  if (is_up() && connection_->datagrams.get_received_number() > 0) {
+    connection_->is_age_request_due = true;
+  }
+}
+
+bool Adjacency::needs_redundant_ages(TimePoint now) const {
+  return suspects_loss(now) || get_timing().round_trip > kMaxRequestRoundTrip;
+}
+
+void Adjacency::record_assignments(const wire::Frame& frame) {
+  Connection& connection = *connection_;
+  const auto record_label = [&connection](Label label) {
+    connection.assignments.record_label(label, connection.pacer.get_window().get_stream_frame_count(),
+                                        connection.sent_signaling_count);
+  };
+  std::ranges::for_each(frame.signaling().resvs(), record_label, &wire::Resv::label);
+  std::ranges::for_each(frame.signaling().repair_resvs(), record_label, &wire::RepairResv::label);
+  if (frame.signaling_fragment().is_last()) {
+    std::ranges::for_each(connection.pacer.get_fragmented_labels(), record_label);
+  }
+}
+
+// A slow link loses packets to its own queue, which copies would lengthen. Under overload, a missing
+// acknowledgment is probably late.
+bool Adjacency::suspects_loss(TimePoint now) const {
+  const DatagramPath& path = connection_->datagrams;
+  return connection_->pacer.get_window().is_fast() && path.get_received_number() > 0 && !path.is_blocked() &&
+         (path.has_recent_loss(now) || (!path.is_confirmed() && !is_overloaded_));
+}
+
+// A lost segment stalls the stream, so the ages that need not wait for it get datagrams of their own.
+void Adjacency::add_datagrams(wire::Frame& frame, TimePoint now, std::vector<LinkFrame>& datagrams) {
+  const LabelAssignments& assignments = connection_->assignments;
+  const bool separates_labels = suspects_loss(now);
+  if (frame.lsp_ages().empty() || (frame.lsp_ages_size() <= kAgesPerDatagram && !separates_labels)) {
+    add_datagram(frame, assignments.get_sent_count(), now, datagrams);
+    return;
+  }
+  std::vector<std::uint32_t> ages(frame.lsp_ages().begin(), frame.lsp_ages().end());
+  const auto boundary = ages.begin() + (separates_labels ? assignments.partition_ages(ages) : 0);
+  for (auto first = ages.begin(); first != ages.end(); first += frame.lsp_ages_size()) {
+    const bool is_acknowledged = first < boundary;
+    const std::ptrdiff_t count = (is_acknowledged ? boundary : ages.end()) - first;
+    frame.mutable_lsp_ages()->Assign(first, first + std::min<std::ptrdiff_t>(kAgesPerDatagram, count));
+    add_datagram(frame, is_acknowledged ? assignments.get_acknowledged_count() : assignments.get_sent_count(),
+                 now, datagrams);
+    frame.clear_flooding();
+  }
+}
+
+void Adjacency::add_datagram(wire::Frame& frame, std::uint64_t signaling_count, TimePoint now,
+                             std::vector<LinkFrame>& datagrams) {
   Connection& connection = *connection_;
   wire::Lease& message = *frame.mutable_lease();
   message.clear_adjacency_id();
   message.set_received_frame_count(connection.pacer.get_received_frame_count());
   message.set_datagram_number(connection.datagrams.record_sending(now));
-  message.set_signaling_frame_count(connection.sent_signaling_count);
+  message.set_signaling_frame_count(signaling_count);
   datagrams.push_back({link_, frame.SerializeAsString()});
   connection.pacer.get_window().record_datagram(std::ssize(datagrams.back().bytes), measure_age_bytes(frame),
                                                 now, message.datagram_number());

@@ -56,9 +56,22 @@ tl::expected<void, std::string> Adjacency::handle_lease(const wire::Lease& messa
                                   .may_be_slow = !connection.pacer.get_window().has_proven_high_rate()},
                                  now);
   }
+  connection.assignments.handle_acknowledgment(message.received_frame_count());
+  if (message.requests_ages()) {
+    connection.datagrams.revoke_confirmation();
+    // A peer that has seen a gap in the datagrams also requests an acknowledgment.
+    connection.is_keepalive_due |=
+        message.requests_ack() ||
+        message.received_datagram_number() < connection.datagrams.get_sent_number() ||
+        message.received_frame_count() < connection.pacer.get_window().get_stream_frame_count();
+  }
   connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers);
   update_expiry();
-  connection.has_polled = connection.has_polled && connection.poll_time <= now;
+  // Datagrams that are always this late leave no time for a poll once they stop, so each causes another one.
+  const bool is_late_datagram = message.datagram_number() != 0 &&
+                                connection.lease.get_expiry() > old_expiry && !is_overloaded_ &&
+                                !has_small_window();
+  connection.has_polled = connection.has_polled && connection.poll_time <= now && !is_late_datagram;
   return {};
 }
 

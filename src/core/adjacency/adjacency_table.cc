@@ -121,6 +121,16 @@ bool AdjacencyTable::handle_datagram(LinkId link, wire::Frame& frame, TimePoint 
   return true;
 }
 
+void AdjacencyTable::request_ages(LinkId link) {
+  if (Adjacency* adjacency = find_adjacency(link)) {
+    adjacency->request_ages();
+  }
+}
+
+bool AdjacencyTable::needs_redundant_ages(LinkId link) const {
+  return find_adjacency(link)->needs_redundant_ages(context_.now.monotonic);
+}
+
 void AdjacencyTable::handle_adjacency_up(Adjacency& adjacency) {
   if (adjacency.get_retained()) {
     adjacency.set_retained(std::nullopt);

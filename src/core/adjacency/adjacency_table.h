@@ -26,6 +26,9 @@ class AdjacencyTable {
   // The same for a datagram, which only an adjacency that is up accepts.
   bool handle_datagram(LinkId link, wire::Frame& frame, TimePoint arrival_time,
                        std::ptrdiff_t network_link_count);
+  // See the same functions of Adjacency. The second requires a connection.
+  void request_ages(LinkId link);
+  [[nodiscard]] bool needs_redundant_ages(LinkId link) const;
 
   // Starts the process with the adjacency of `link` retained.
   void import_adjacency(LinkId link, const RetainedAdjacency& retained);

@@ -55,9 +55,12 @@ std::vector<EarlyAges> DatagramPath::take_ages(std::uint64_t signaling_count) {
   return result;
 }
 
+bool DatagramPath::is_blocked() const {
+  return sent_number_ >= acknowledged_number_ + kMaxUnacknowledgedCount;
+}
+
 bool DatagramPath::is_worth_sending(TimePoint now) const {
-  return sent_number_ < acknowledged_number_ + kMaxUnacknowledgedCount ||
-         now >= last_send_time_ + kRetryInterval;
+  return !is_blocked() || now >= last_send_time_ + kRetryInterval;
 }
 
 }  // namespace pomona

@@ -34,7 +34,9 @@ class DatagramPath {
   [[nodiscard]] bool is_confirmed() const {
     return received_number_ > 0 && acknowledged_number_ > last_doubted_number_;
   }
-  // False for most of the time on a path that has long delivered none, such as one through a TCP proxy.
+  // The path has long delivered no datagram, like one through a TCP proxy.
+  [[nodiscard]] bool is_blocked() const;
+  // False for most of the time on a blocked path.
   [[nodiscard]] bool is_worth_sending(TimePoint now) const;
   [[nodiscard]] bool has_recent_loss(TimePoint now) const { return now < lossy_until_; }
   [[nodiscard]] std::uint64_t get_sent_number() const { return sent_number_; }

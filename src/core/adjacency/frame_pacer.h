@@ -38,6 +38,8 @@ class FramePacer {
   void finish_frame(wire::Frame& frame, TimePoint now, bool may_add_payload);
   // Evidence for a new route must not overtake the message that reports the route.
   void remove_ages_of_unsent_resvs(wire::Frame& frame) const;
+  // The labels that the last signaling part assigns.
+  [[nodiscard]] std::span<const std::uint32_t> get_fragmented_labels() const { return fragmented_labels_; }
 
  private:
   // One kind of payload.

@@ -61,6 +61,7 @@ class SendWindow {
     return std::max(size_bytes_, measured_size_bytes_) >= kBurstBytes;
   }
   [[nodiscard]] std::ptrdiff_t get_size_bytes() const { return size_bytes_; }
+  [[nodiscard]] std::uint64_t get_stream_frame_count() const { return stream_frame_count_; }
   [[nodiscard]] std::int64_t get_sent_bytes() const { return acknowledged_bytes_ + flight_bytes_; }
   [[nodiscard]] std::int64_t get_acknowledged_bytes() const { return acknowledged_bytes_; }
   [[nodiscard]] std::ptrdiff_t get_payload_flight_bytes() const { return flight_bytes_ - age_flight_bytes_; }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "core/adjacency/adjacency_table.h"
 #include "core/router/router_modules.h"
 #include "core/signaling/message_codec.h"
 
@@ -196,6 +197,9 @@ TimePoint Router::Modules::get_payload_time(LinkId link) const {
 
 void Router::Modules::send_frames() {
   context.budget.switch_class(WorkClass::kFlooding);  // Only records cost units to send.
+  for (const LinkId link : signaling.get_evidence().take_late_links(context.now.monotonic)) {
+    link_state.get_adjacencies().request_ages(link);
+  }
   for (const LinkLedger& link_ledger : ledger.get_links()) {
     const LinkId link = link_ledger.get_id();
     const bool has_notifications = restoration.get_notifier().has_notifications_for(link) &&
@@ -240,7 +244,8 @@ void Router::Modules::send_frame(LinkId link, bool has_notifications) {
   if (has_plans) {
     datagrams.fill_frame(link, *frame, get_remaining_bytes(plan_bytes, budgets.share_bytes, *frame));
   }
-  const bool has_urgent_ages = !frame->lsp_ages().empty() && signaling.get_evidence().is_list_urgent(link);
+  const bool has_urgent_ages = !frame->lsp_ages().empty() && signaling.get_evidence().is_list_urgent(link) &&
+                               link_state.get_adjacencies().needs_redundant_ages(link);
   if (!is_lease_only || has_urgent_ages || !link_state.send_as_datagrams(link, *frame)) {
     link_state.finish_frame(link, *frame);
     context.output.link_frames.push_back({link, frame->SerializeAsString()});

@@ -13,6 +13,9 @@ constexpr milliseconds kAgeMargin{1};
 // While evidence is overdue, a router looks for newer evidence at least this often.
 constexpr milliseconds kMaxRetryInterval{20};
 
+// From the highest limit of a head-end until the expiry.
+constexpr Duration kEvidenceSlack = kMaxEvidenceAge - kTargetEvidenceAge;
+
 // A list that takes several keepalives is complete within half of the time that the path has.
 constexpr Duration kMaxListingTime = kPathAgeBudget / 2;
 // From the first lost datagram until its ages are repeated on the stream.
@@ -237,13 +240,51 @@ bool EvidenceTable::check_keepalive_due(LinkEntries& link, TimePoint now) {
   return link.is_list_partial || std::ranges::any_of(link.labels, [&](Label label) {
            const Entry& entry = entries_[label];
            schedule_tick(entry, link, now);
+           has_late_evidence_ |= is_evidence_late(entry, TimePoint(), now);
            return get_due_time(entry) <= now &&
                   std::min(entry.confirmed_at, link.timing.received_at) > entry.listed_evidence;
          });
 }
 
+bool EvidenceTable::is_evidence_late(const Entry& entry, TimePoint start, TimePoint now) {
+  const milliseconds limit(entry.age_limit_ms);
+  return entry.confirmed_at <= now - limit &&
+         entry.confirmed_at > std::max(start - limit, now - kMaxEvidenceAge);
+}
+
+// While a router batches, late evidence is probably queued, and a request would add to the load.
+TimePoint EvidenceTable::get_lateness_check_time() const {
+  if (batching_delay_ > Duration{} || change_time_ == kNever || change_time_ == TimePoint::min()) {
+    return kNever;
+  }
+  return std::max(change_time_ - kEvidenceSlack, lateness_checked_at_ + kMaxRetryInterval);
+}
+
+std::vector<LinkId> EvidenceTable::take_late_links(TimePoint now) {
+  bool needs_check = std::exchange(has_late_evidence_, false) && batching_delay_ == Duration{};
+  if (get_lateness_check_time() <= now) {
+    update_change_time(now);
+    needs_check |= get_lateness_check_time() <= now;
+  }
+  std::vector<LinkId> late_links;
+  if (!needs_check) {
+    return late_links;
+  }
+  lateness_checked_at_ = now;
+  for (auto& [id, link] : links_) {
+    const auto is_late = [&, start = link.reported_late_at](Label label) {
+      return entries_[label].list_index != kNotListed && is_evidence_late(entries_[label], start, now);
+    };
+    if (now >= link.reported_late_at + kEvidenceSlack && link.bindings.has_label(is_late)) {
+      link.reported_late_at = now;
+      late_links.push_back(id);
+    }
+  }
+  return late_links;
+}
+
 TimePoint EvidenceTable::get_tick_time() const {
-  TimePoint time = kNever;
+  TimePoint time = get_lateness_check_time();
   for (const auto& [id, link] : links_) {
     time = std::min(time, link.tick_time);
   }
@@ -277,7 +318,8 @@ std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
 }
 
 void EvidenceTable::update_change_time(TimePoint next_tick) {
-  if (change_time_ == TimePoint::min() || change_time_ > next_tick || !old_route_evidence_.empty()) {
+  if (change_time_ == TimePoint::min() || change_time_ > next_tick + kEvidenceSlack ||
+      !old_route_evidence_.empty()) {
     return;
   }
   change_time_ = kNever;

@@ -81,7 +81,10 @@ class EvidenceTable {
   // Returns the links that need a keepalive before their next tick: an age that they have listed has reached
   // its limit, and there is newer evidence.
   [[nodiscard]] std::vector<LinkId> take_due_links(TimePoint now);
-  // When take_due_links next has a result, at the earliest.
+  // Returns the links on which evidence has passed its limit since they were last returned. Call it after
+  // take_due_links.
+  [[nodiscard]] std::vector<LinkId> take_late_links(TimePoint now);
+  // When take_due_links or take_late_links next has a result, at the earliest.
   [[nodiscard]] TimePoint get_tick_time() const;
   // A keepalive that is due on `in_link`, or most of its list, waits for the send window.
   void record_postponement(LinkId in_link, TimePoint now);
@@ -122,8 +125,9 @@ class EvidenceTable {
     TimePoint pass_start;
     TimePoint listed_at;
     TimePoint postponed_at;
-    TimePoint saturated_since;  // Since then, keepalives have had to wait for the window again and again.
-    TimePoint quiet_until;      // No overdue list is reported before this time.
+    TimePoint reported_late_at;  // By take_late_links.
+    TimePoint saturated_since;   // Since then, keepalives have had to wait for the window again and again.
+    TimePoint quiet_until;       // No overdue list is reported before this time.
     TimePoint tick_time = kNever;
     LabelBindings bindings;
   };
@@ -135,6 +139,9 @@ class EvidenceTable {
   void schedule_tick(const Entry& entry, LinkEntries& link, TimePoint now) const;
   // When the age that was last listed for `entry` reaches its limit.
   [[nodiscard]] TimePoint get_due_time(const Entry& entry) const;
+  // Whether the evidence of `entry` has passed its limit after `start`, and has not expired.
+  static bool is_evidence_late(const Entry& entry, TimePoint start, TimePoint now);
+  [[nodiscard]] TimePoint get_lateness_check_time() const;
   // Schedules the next check if it returns false.
   bool check_keepalive_due(LinkEntries& link, TimePoint now);
 
@@ -147,6 +154,8 @@ class EvidenceTable {
   Duration limit_reduction_{};
   Duration batching_delay_{};
   TimePoint change_time_ = kNever;
+  TimePoint lateness_checked_at_;
+  bool has_late_evidence_ = false;  // Of a listed hop.
   std::uint64_t overdue_list_count_ = 0;
 };
 

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "core/model/forwarding.h"
@@ -32,7 +33,12 @@ class LabelBindings {
                                                                                      : match->second.label;
   }
 
-  // The same, for each label of the neighbor's lists in turn. A list usually repeats the last one, and
+  // Whether `predicate` holds for the incoming label of any hop.
+  [[nodiscard]] bool has_label(const auto& predicate) const {
+    return std::ranges::any_of(labels_, [&](const auto& entry) { return predicate(entry.second.label); });
+  }
+
+  // Like find_label, for each label of the neighbor's lists in turn. A list usually repeats the last one, and
   // reading that in order costs a fraction of the cache misses of the hash table.
   Label find_listed_label(Label out_label, std::uint64_t signaling_count) {
     if (signaling_count < last_signaling_count_) {

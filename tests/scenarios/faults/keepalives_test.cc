@@ -103,6 +103,22 @@ INSTANTIATE_TEST_SUITE_P(Links, Firewall,
                          testing::Values(FirewallCase{1ms}, FirewallCase{200ms},
                                          FirewallCase{8ms, kFastTimers}));
 
+// Behind the queue, every renewal is so old that the lease is already due for a poll.
+TEST_F(Keepalives, FirewallAfterALongQueueEndsNoAdjacency) {
+  start_network({{"ab"}});
+
+  for (int round = 0; round < 20; ++round) {
+    get_network().set_link_conditions("ab", {.queueing_delay = 230ms});
+    run_for(1500ms + round * 11ms);
+    get_network().set_link_conditions("ab", {.datagram_loss = 1});
+    run_for(2s);
+    get_network().set_link_conditions("ab", {});
+    run_for(10s);
+  }
+
+  EXPECT_EQ(get_loss_count(), 0);
+}
+
 TEST_F(Keepalives, FirewallTakesNoTunnelOfALongPathDown) {
   std::vector<ScenarioLink> links;
   for (char router = 'a'; router < 'z'; ++router) {
@@ -120,6 +136,46 @@ TEST_F(Keepalives, FirewallTakesNoTunnelOfALongPathDown) {
 
   EXPECT_EQ(get_down_count("a/t"), 0);
 }
+
+struct LossCase {
+  int router_count;
+  double packet_loss;
+};
+
+class LossyRing : public Keepalives, public testing::WithParamInterface<LossCase> {};
+
+// Each round's signaling stalls some streams, for up to 1.4 s.
+TEST_P(LossyRing, KeepsEveryTunnelConfirmedUnderBurstsOfRequests) {
+  const int router_count = GetParam().router_count;
+  const auto get_name = [=](int index) { return "r" + std::to_string(index % router_count); };
+  std::vector<ScenarioLink> links;
+  for (int index = 0; index < router_count; ++index) {
+    links.push_back(
+        {.name = get_name(index) + "_" + get_name(index + 1), .capacity_mbps = 100'000, .delay = 2ms});
+  }
+  start_network(links);
+  for (const ScenarioLink& link : links) {
+    get_network().set_link_conditions(link.name, {.packet_loss = GetParam().packet_loss});
+  }
+
+  std::vector<std::string> tunnels;
+  for (int round = 0; round < 12; ++round) {
+    for (int index = 0; index < router_count; ++index) {
+      for (const int distance : {2, router_count / 4, router_count / 2 - 1, router_count / 2 + 1}) {
+        tunnels.push_back(get_name(index) + "/t" + std::to_string(tunnels.size()));
+        submit_put(tunnels.back(), {.tail_end = get_name(index + distance), .bandwidth_mbps = 1});
+      }
+    }
+    run_for(5s);
+  }
+
+  EXPECT_EQ(std::ranges::count_if(tunnels, [this](const auto& name) { return get_down_count(name) > 0; }), 0);
+  for (const ScenarioLink& link : links) {
+    get_network().set_link_conditions(link.name, {});
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, LossyRing, testing::Values(LossCase{24, 0.02}, LossCase{52, 0.01}));
 
 // The requests renew the leases, so only the missing acknowledgments reveal that the ages are lost.
 TEST_F(Keepalives, AgesReturnToTheStreamOfABusyLinkIfOneDirectionDropsDatagrams) {
