@@ -57,6 +57,8 @@ class Encoder {
       return value.empty();
     } else if constexpr (requires { value.has_value(); }) {
       return !value.has_value();
+    } else if constexpr (std::is_enum_v<Value>) {
+      return value == Value{};  // The default of every optional enumeration.
     } else {
       return false;
     }
