@@ -55,6 +55,12 @@ void CheckedSimulator::submit_command(const std::string& router, Command command
   const std::uint64_t number = ++last_call_number_;
   ++open_call_count_;
   trace_.write_call(router, number, command);
+  const auto* put = std::get_if<PutTunnel>(&command);
+  const auto* patch = std::get_if<PatchTunnel>(&command);
+  if (switches_ && ((put != nullptr && put->spec.protection == Protection::kStandby) ||
+                    (patch != nullptr && patch->patch.protection == Protection::kStandby))) {
+    switches_->record_protected_tunnel({router, put != nullptr ? put->name : patch->name});
+  }
   ReplyHandler record_reply = record_call(router, number, command);
   simulator_.submit_command(router, std::move(command),
                             [this, router, number, record_reply = std::move(record_reply),

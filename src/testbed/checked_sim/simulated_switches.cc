@@ -143,10 +143,28 @@ void SimulatedSwitches::check_owner(const RouterLabel& label) {
 }
 
 std::optional<std::vector<std::string>> SimulatedSwitches::follow_labels(const TunnelName& tunnel) const {
+  return follow_labels(tunnel, {tunnel.head_end, 0});
+}
+
+std::optional<std::vector<std::string>> SimulatedSwitches::follow_standby_labels(
+    const TunnelName& tunnel) const {
+  for (const auto& [router, state] : switches_) {
+    for (const auto& [key, entry] : state.entries) {
+      if (key.first != 0 && entry.tunnel == tunnel && is_running(router) &&
+          !state.linger_ends.contains(key) && !senders_.contains({router, key.first})) {
+        return follow_labels(tunnel, {router, key.first});
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::vector<std::string>> SimulatedSwitches::follow_labels(const TunnelName& tunnel,
+                                                                         RouterLabel position) const {
   std::vector<std::string> links;
-  for (RouterLabel position{tunnel.head_end, 0}; links.size() <= kMaxHopCount;) {
+  while (links.size() <= kMaxHopCount) {
     const auto& entries = switches_.at(position.first).entries;
-    const auto match = entries.find({position.second, links.empty() ? tunnel : TunnelName()});
+    const auto match = entries.find({position.second, position.second == 0 ? tunnel : TunnelName()});
     if (match == entries.end() || match->second.action == ForwardingAction::kDrop ||
         match->second.tunnel != tunnel) {
       break;
@@ -227,8 +245,20 @@ void SimulatedSwitches::audit_tunnels(const std::string& router, std::vector<Mis
                                       EntryCounts& counts) {
   const auto tunnels = query_routers(simulator_, &RouterAccess::fetch_tunnels, {&router, 1}).front();
   const auto& entries = switches_.at(router).entries;
+  // A head-end without its quorum signals its tunnels, but does not list them.
+  for (const TunnelName& tunnel : protected_tunnels_) {
+    const auto links = !tunnels && tunnel.head_end == router ? follow_standby_labels(tunnel) : std::nullopt;
+    counts[tunnel].second += links ? links->size() + 1 : 0;
+  }
   for (const TunnelView& tunnel : tunnels.value_or(std::vector<TunnelView>())) {
-    counts[{router, tunnel.name}].second += tunnel.standby_path.size();  // It has no entry at the head-end.
+    const std::vector<std::string>& standby = tunnel.standby_path;
+    counts[{router, tunnel.name}].second += standby.size();
+    if (!standby.empty() &&
+        follow_standby_labels({router, tunnel.name}) != std::vector(standby.begin() + 1, standby.end())) {
+      mismatches.push_back(
+          {{TunnelName{router, tunnel.name}},
+           fmt::format("the labels of {}/{} do not follow its standby path", router, tunnel.name)});
+    }
     const auto links = follow_labels({router, tunnel.name});
     if (tunnel.is_up && links != tunnel.path) {
       mismatches.push_back({{TunnelName{router, tunnel.name}},

@@ -23,12 +23,14 @@ class SimulatedSwitches {
                     ViolationHandler handle_violation);
 
   void handle_event(const std::string& router, const ForwardingEvent& event);
+  // A client has asked for a standby path for `tunnel`.
+  void record_protected_tunnel(TunnelName tunnel) { protected_tunnels_.insert(std::move(tunnel)); }
   // `router` starts with an old or an empty disk.
   void handle_replaced_disk(const std::string& router);
 
   // Returns the links over which a packet of `tunnel` reaches its pop entry now, or nullopt if it is dropped.
   [[nodiscard]] std::optional<std::vector<std::string>> follow_labels(const TunnelName& tunnel) const;
-  // Requires a settled network. Each up tunnel's labels must follow its path, each switch must equal its
+  // Requires a settled network. Each up tunnel's labels must follow its paths, each switch must equal its
   // router's table, and each entry must belong to such a path. The queries take time, so a concurrent move
   // also causes mismatches.
   [[nodiscard]] std::vector<Mismatch> audit_tables();
@@ -52,6 +54,10 @@ class SimulatedSwitches {
   static EntryKey make_key(const ForwardingEntry& entry);
   [[nodiscard]] bool is_running(const std::string& router) const;
   [[nodiscard]] RouterLabel get_next_label(const std::string& router, const ForwardingEntry& entry) const;
+  [[nodiscard]] std::optional<std::vector<std::string>> follow_labels(const TunnelName& tunnel,
+                                                                      RouterLabel position) const;
+  // A standby has no entry at its head-end, so this returns its links but the first.
+  [[nodiscard]] std::optional<std::vector<std::string>> follow_standby_labels(const TunnelName& tunnel) const;
   void poll_routers();
   void load_table(const std::string& router, const ForwardingView& table);
   void acknowledge_version(const std::string& router, std::uint64_t boot_id, std::uint64_t version);
@@ -67,6 +73,7 @@ class SimulatedSwitches {
   ViolationHandler handle_violation_;
   std::map<std::string, Switch> switches_;
   std::map<TunnelName, UnixTime> last_change_times_;
+  std::set<TunnelName> protected_tunnels_;
   std::multimap<RouterLabel, TunnelName>
       senders_;  // The tunnel of each entry that sends a label to a router.
 };
