@@ -132,6 +132,39 @@ void add_restoration_times(const CutRecord& record, const Floors& floors, std::v
       compute_breakdown(record, floors, std::span(restored).last((restored.size() + 99) / 100));
 }
 
+// The notice of a tunnel needs at least the delay from the nearest end of a failed link to its head-end.
+void add_switch_times(const verify::NetworkGraph& graph, const CutRecord& record, bool has_link_delay,
+                      CutReport& report) {
+  const auto is_live = [&](verify::DirectionIndex direction) -> bool {
+    return record.usage.is_live[verify::get_link_index(direction)];
+  };
+  std::vector<verify::RouterIndex> link_ends;
+  for (const verify::LinkIndex link : record.failed_links) {
+    link_ends.insert(link_ends.end(), {graph.get_direction(2 * link).from, graph.get_direction(2 * link).to});
+  }
+  const std::vector<std::int64_t> notice_us =
+      compute_distances(graph, link_ends, verify::Weight::kDelayUs, is_live);
+  std::vector<Duration> switch_times;
+  std::vector<Duration> excess_times;
+  std::vector<Duration> other_times;
+  for (std::size_t index = 0; index < record.tunnels.size(); ++index) {
+    const verify::RoutedTunnel& tunnel = record.tunnels[index];
+    const TunnelOutcome& outcome = record.outcomes[index];
+    if (!outcome.is_affected || outcome.is_deleted) {
+      continue;
+    }
+    if (!tunnel.standby_path.empty() && std::ranges::all_of(tunnel.standby_path, is_live)) {
+      switch_times.push_back(outcome.restore_time.value_or(verify::kRerouteDeadline));
+      excess_times.push_back(switch_times.back() - Duration(has_link_delay ? notice_us[tunnel.head_end] : 0));
+    } else if (outcome.restore_time) {
+      other_times.push_back(*outcome.restore_time);
+    }
+  }
+  report.standby = {switch_times.size(), compute_percentiles(switch_times),
+                    compute_percentiles(std::move(excess_times)),
+                    compute_percentiles(std::move(other_times))};
+}
+
 }  // namespace
 
 CutReport evaluate_cut(const verify::NetworkGraph& graph, const CutRecord& record, bool has_link_delay) {
@@ -178,6 +211,7 @@ CutReport evaluate_cut(const verify::NetworkGraph& graph, const CutRecord& recor
   report.floor = compute_percentiles(std::move(floor_times));
 
   compare_with_planner(graph, record, report);
+  add_switch_times(graph, record, has_link_delay, report);
   report.bandwidth_restored = find_bandwidth_restored_time(record, report.planner_mbps);
   add_restoration_times(record, floors, std::move(restored), report);
   return report;

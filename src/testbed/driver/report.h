@@ -68,6 +68,14 @@ struct VictimReport {
   Percentiles outage;  // Within those 2 s.
 };
 
+// Of the affected tunnels whose standby path the cut has spared.
+struct StandbyReport {
+  std::size_t tunnel_count = 0;
+  Percentiles restore;
+  Percentiles over_notice;
+  Percentiles others_restore;  // Of the other restored tunnels.
+};
+
 struct CutReport {
   Duration at{};
   std::string target;
@@ -87,6 +95,7 @@ struct CutReport {
   Percentiles restore;
   Duration weighted_p99{};
   Percentiles floor;
+  StandbyReport standby;
   std::optional<double> metric_ratio;
   std::optional<double> settled_metric_ratio;
   std::optional<double> return_ratio;
