@@ -41,6 +41,19 @@ then send early keepalives. That leaves about 1.3 s. Without it, a scenario on a
 A head-end replaces an unconfirmed tunnel at an age of 2.7 s, which is 2.1 s into the restart. The timeout of 2 s makes the restart a failure before that, so no message has to suspend the replacement. Only on links
 with a round trip above 25 ms can the replacement come first, and it is make-before-break.
 
+## Evidence without a connection
+
+A new connection takes four round trips before the first ages arrive: TCP, TLS, the hello and the readiness. On links of 150 ms that is 1.2 s, and [the evidence expired](bugs/restart_on_long_links_takes_tunnels_down.md).
+
+| Option | Pause in round trips | Outcome |
+| --- | --- | --- |
+| Fresher evidence first | 4 | Not built. A keepalive interval is the floor, so it gains 300 ms at most |
+| A second TLS handshake on the same TCP socket | 2 or 3 | Not built. It needs an end marker in the ciphertext, and one lost segment still stalls it |
+| Passing the connections with their state | 0 | Not built. OpenSSL exports none, and the handover's schema would gain every field of the send window |
+| **Datagrams with keys from the old connection** | 1 | Chosen. They need only a timestamp and its echo, and neither end signals meanwhile, so no label changes its meaning |
+
+The keys come from an epoch that the old process has never used, so the new one can start its nonces again. An end stops sending ages as soon as it has resumed, because it may then reassign a label.
+
 ## Measured
 
 `benchmarks/restart.py`, built with `-O1`, on a machine that was compiling meanwhile. One run each, under 20 writes a second unless a row says otherwise.
@@ -65,9 +78,11 @@ With Open vSwitch on `pomona-60`, a restart of every router lost none of 43,935 
 | A handshake that met a brief silent cut never timed out, so the restart did | 1 of 8,000 seeds | The handshake keeps its own timeout |
 | An end kept an adjacency that its peer had given up until the next one was up | 1 of 10,000 seeds | The hello ends it |
 | Settings with which no new connection works isolated the router | A restart with another `tls_group` | [Trial connections](bugs/restart_with_new_link_settings_isolates_router.md) |
+| The old process took 800 ms to close its connections, and the neighbors' leases expired | A test on a busy machine | A neighbor that has echoed a marker retains the adjacency then too |
+| Three scenarios injected their fault 9 s after the handover, because `run_until` evaluates its predicate only after a handler | A new scenario that passed without its fix | The fixture polls |
 | `lab run --attach` reported the new boot as a crash | Reading the driver | The counter `handovers_imported` |
 
 The handover grows with the state. At `-O1` on 2 cores, a head-end with 30,000 tunnels and a transit router with 40,000 restarted without harm. With 40,000 and 100,000 they took too long, and tunnels read
 `unconfirmed`. The default `max_tunnels` is 20,000. The time is spread over the export, the destructors, the verification of the store, and the import. Untried: a timeout that grows with the state, and skipping the destructors (7% of a head-end's restart).
 
-A link that fails while one of its ends restarts is repaired only after the timeout of 2 s. Untried: the restarted end could give up after one hold time, at the risk of false failures on a busy host.
+A loss of signal ends a retained adjacency at once. A silent failure waits for the timeout of 2 s: giving up after one hold time would bring back [the failure on lossy links](bugs/restart_on_lossy_link_ends_adjacency.md).

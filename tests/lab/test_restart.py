@@ -140,6 +140,26 @@ def test_settings_that_prevent_a_reconnection_are_refused(ring, router, is_reloa
     assert list_paths(ring) == paths
 
 
+def test_a_neighbor_that_has_reloaded_a_wrong_address_reconnects(ring):
+    ring.add_tunnel("r0", "video", "r3", 1000)
+    paths = list_paths(ring)
+    replace_in_file(ring.get_config_path("r0"), r'(\[\[links]]\naddress = "127.0.0).1', r"\1.2")
+    assert ring.call_api("r0", "POST", "/v1/reload")[0] < 300
+    for _ in range(2):
+        ring.run("router", "restart", "r3", "--timeout", "5")
+    assert list_paths(ring) == paths and ring.fetch_link("r0", "r3_r0")["state"] == "up"
+
+
+def test_restarts_on_links_of_150_ms_interrupt_no_tunnel(create_lab):
+    lab = create_lab(make_ring(5, delay_us=150_000), "--delay")
+    for index in range(5):
+        lab.add_tunnel(f"r{index}", "video", f"r{(index + 2) % 5}", 10)
+    paths = list_paths(lab)
+    for router in ("r0", "r2", "r4"):  # They dial both, one and none of their links.
+        lab.run("router", "restart", router)
+    assert list_paths(lab) == paths and lab.run_json("outages")["outages"] == []
+
+
 def test_a_tls_group_that_all_routers_have_reloaded_permits_a_restart(ring):
     ring.add_tunnel("r0", "video", "r2", 1000)
     paths = list_paths(ring)

@@ -157,6 +157,11 @@ bool Adjacency::detect_duplicate_neighbor(const wire::Frame& frame, TimePoint no
 }
 
 TimePoint Adjacency::get_expiry() const {
+  // An end that has the peer's hello says that it is ready. The peer may resume on that, however late it
+  // arrives, and would take a close for a failure.
+  if (retained_ && connection_ && connection_->peer_nonce) {
+    return retained_->deadline;
+  }
   return std::min(connection_ ? connection_->expiry : kNever, retained_ ? retained_->deadline : kNever);
 }
 

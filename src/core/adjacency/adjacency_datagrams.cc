@@ -25,6 +25,7 @@ tl::expected<void, std::string> Adjacency::handle_datagram(wire::Frame& frame, T
   if (auto result = handle_lease(message, now, std::min(now, arrival_time), network_link_count); !result) {
     return result;
   }
+  connection.is_up = true;
   if (!is_newest) {
     frame.clear_flooding();
   } else if (message.requests_ack()) {

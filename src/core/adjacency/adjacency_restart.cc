@@ -30,7 +30,7 @@ RetainedAdjacency Adjacency::export_adjacency(TimePoint now) const {
 
 void Adjacency::suspend_connection(TimePoint now) {
   if (is_up()) {
-    retained_ = export_adjacency(now);
+    retained_ = export_adjacency(std::min(now, connection_->lease.get_timing().received_at));
     retained_->nonce = connection_->nonce - RetainedAdjacency::kNonceShift;
   }
   connection_.reset();

@@ -58,6 +58,14 @@ void AdjacencyTable::handle_closed(LinkId link, std::string_view cause) {
   }
 }
 
+void AdjacencyTable::record_signal_loss(LinkId link, TimePoint time) {
+  losses_.record_signal_loss(link, time);
+  if (Adjacency* adjacency = find_adjacency(link);
+      adjacency != nullptr && adjacency->is_peer_restarting() && time != TimePoint::min()) {
+    end_connection(*adjacency, "loss of signal");
+  }
+}
+
 void AdjacencyTable::handle_protocol_error(LinkId link, std::string_view cause) {
   if (Adjacency* adjacency = find_adjacency(link); adjacency != nullptr && adjacency->is_connected()) {
     context_.raise_alarm("protocol_error", fmt::format("link {}: {}", adjacency->get_link_name(), cause));
@@ -106,7 +114,10 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
 bool AdjacencyTable::handle_datagram(LinkId link, wire::Frame& frame, TimePoint arrival_time,
                                      std::ptrdiff_t network_link_count) {
   Adjacency* adjacency = find_adjacency(link);
-  if (adjacency == nullptr || !adjacency->is_up()) {
+  // Only a peer that has resumed sends a datagram. Its lease must not wait for the stream to say so too.
+  const bool is_resuming =
+      adjacency != nullptr && adjacency->get_retained() && adjacency->get_protocol_version() != 0;
+  if (adjacency == nullptr || !(adjacency->is_up() || is_resuming)) {
     return false;
   }
   const Duration old_delay = adjacency->get_delay_monitor().get_measured_delay();
@@ -118,7 +129,10 @@ bool AdjacencyTable::handle_datagram(LinkId link, wire::Frame& frame, TimePoint 
   }
   earliest_expiry_ = std::min(earliest_expiry_, adjacency->get_expiry());
   report_delay_change(*adjacency, old_delay);
-  return true;
+  if (is_resuming) {
+    handle_adjacency_up(*adjacency);
+  }
+  return !is_resuming;  // The caller then applies the change.
 }
 
 void AdjacencyTable::request_ages(LinkId link) {
@@ -185,10 +199,11 @@ void AdjacencyTable::expire_leases() {
     adjacency.raise_max_renewal_grace(context_.overload.get_lease_grace().max_renewal_grace);
     const bool has_expired = adjacency.get_expiry() <= context_.now.monotonic;
     if (const auto& retained = adjacency.get_retained();
-        has_expired && retained && context_.now.monotonic < retained->deadline) {
-      // Only a handshake has timed out, so another connection may still resume the adjacency.
+        has_expired &&
+        (retained ? context_.now.monotonic < retained->deadline : adjacency.is_peer_restarting())) {
+      // A handshake has timed out, or the old connection's close is late. Another may resume the adjacency.
       context_.output.link_closes.push_back(adjacency.get_link());
-      adjacency.suspend_connection(context_.now.monotonic);
+      release_connection(adjacency, "the lease expired");
     } else if (has_expired) {
       abort_connection(adjacency, adjacency.describe_expiry());
     }

@@ -51,7 +51,8 @@ class AdjacencyTable {
   [[nodiscard]] std::size_t get_up_link_count() const;
   [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
   [[nodiscard]] const LinkLossLog& get_losses() const { return losses_; }
-  void record_signal_loss(LinkId link, TimePoint time) { losses_.record_signal_loss(link, time); }
+  // Precedes handle_closed. It also ends an adjacency that a restart would retain.
+  void record_signal_loss(LinkId link, TimePoint time);
 
  private:
   void measure_lag();

@@ -18,6 +18,8 @@ constexpr Duration kRefreshInterval = milliseconds(250);
 constexpr Duration kAnnouncementTimeout = kForwarderTimeout + milliseconds(200);
 // After a withdrawn announcement. It separates two neighbors that have announced together.
 constexpr Duration kMaxAnnouncementBackoff = milliseconds(200);
+// What kMaxEvidenceAge leaves after the refreshed age of 600 ms, and 300 ms for the start of the program.
+constexpr Duration kMaxRestartRoundTrips = std::chrono::seconds(1);
 
 // The other commands change nothing that a handover lacks.
 bool is_write(const Command& command) {
@@ -35,6 +37,9 @@ Reply RestartControl::begin_restart() {
   // The next process could not catch up.
   if (auto error = modules_.log.find_write_error()) {
     return tl::unexpected(std::move(*error));
+  }
+  if (auto cause = find_too_long_path()) {
+    return make_error(ErrorCode::kRefused, std::move(*cause));
   }
   phase_ = Phase::kRefreshing;
   error_.clear();
@@ -56,7 +61,16 @@ std::optional<CommandError> RestartControl::find_command_error(const Command& co
                       .is_postponed = true};
 }
 
+void RestartControl::detect_peer_restart(LinkId link) {
+  const Adjacency* adjacency = modules_.link_state.get_adjacencies().find_adjacency(link);
+  if (adjacency != nullptr && adjacency->is_up() && adjacency->is_peer_restarting()) {
+    modules_.context.output.restarting_links.push_back(link);
+    relay_.add_link(link);
+  }
+}
+
 void RestartControl::run_due_work() {
+  relay_.run_due_work();
   if (get_now() < next_check_time_) {
     return;
   }
@@ -99,6 +113,31 @@ std::optional<std::string> RestartControl::find_obstacle() const {
   }
   auto obstacle = modules_.head_end.find_handover_obstacle();
   return obstacle ? obstacle : modules_.signaling.find_handover_obstacle();
+}
+
+std::optional<std::string> RestartControl::find_too_long_path() const {
+  // The next program's evidence arrives one round trip after its start.
+  const auto get_round_trip = [this](LinkId link) {
+    return link == kNoLink ? Duration{} : modules_.signaling.get_evidence().get_round_trip(link);
+  };
+  std::optional<std::string> cause;
+  modules_.signaling.get_hops().for_each_hop([&](const Hop& hop) {
+    if (cause || !hop.is_established()) {
+      return;
+    }
+    const Duration round_trips =
+        modules_.signaling.estimate_round_trip(hop) +
+        std::max(get_round_trip(hop.get_in_link()), get_round_trip(hop.get_out_link()));
+    if (round_trips > kMaxRestartRoundTrips) {
+      cause = fmt::format(
+          "the evidence for {}/{} would expire: the round trips of its path and of its longer link at {} add "
+          "up "
+          "to {} ms; the limit is {} ms. Move or delete that tunnel first",
+          hop.path.name.head_end, hop.path.name.name, modules_.settings.name, round_trips / milliseconds(1),
+          kMaxRestartRoundTrips / milliseconds(1));
+    }
+  });
+  return cause;
 }
 
 void RestartControl::begin_announcement() {

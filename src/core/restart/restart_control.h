@@ -2,7 +2,7 @@
 // docs/protocol/restart.md and journal/restart.md.
 #pragma once
 
-#include "core/restart/handover.h"
+#include "core/restart/evidence_relay.h"
 
 namespace pomona {
 
@@ -20,9 +20,16 @@ class RestartControl {
   // Returns why `command` cannot start now, or nullopt.
   [[nodiscard]] std::optional<CommandError> find_command_error(const Command& command) const;
   void handle_storage_synced(std::uint64_t sequence) { synced_sequence_ = sequence; }
+  // Follows each frame of `link`.
+  void detect_peer_restart(LinkId link);
+  void handle_imported_link(LinkId link) { relay_.add_link(link); }
+  void handle_link_closed(LinkId link) { relay_.handle_link_closed(link); }
+  void handle_datagram(LinkId link, std::string_view bytes) { relay_.handle_datagram(link, bytes); }
 
   void run_due_work();
-  [[nodiscard]] TimePoint get_next_deadline() const { return next_check_time_; }
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return std::min(next_check_time_, relay_.get_next_deadline());
+  }
   // Valid between two slices: whether the process may end now, and pass on export_handover().
   [[nodiscard]] bool is_ready() const;
   // This process has imported a handover. Its request log catches up while is_taking_over().
@@ -43,6 +50,8 @@ class RestartControl {
 
   // Returns what must end before the announcement, which holds the messages that would end it.
   [[nodiscard]] std::optional<std::string> find_obstacle() const;
+  // Returns an LSP whose evidence would expire in any restart.
+  [[nodiscard]] std::optional<std::string> find_too_long_path() const;
   void begin_announcement();
   void set_announced(bool is_announced);
   void give_up();
@@ -50,6 +59,7 @@ class RestartControl {
   [[nodiscard]] TimePoint get_now() const { return modules_.context.now.monotonic; }
 
   const HandoverModules modules_;
+  EvidenceRelay relay_{modules_};
   Phase phase_ = Phase::kIdle;
   TimePoint next_check_time_ = kNever;
   TimePoint next_refresh_time_;

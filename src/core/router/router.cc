@@ -62,11 +62,13 @@ void Router::handle_link_connected(LinkId link) {
 
 void Router::handle_link_closed(LinkId link, std::string_view cause) {
   modules_->begin_input().link_state.handle_closed(link, cause);
+  modules_->restart.handle_link_closed(link);
   modules_->propagate_changes();
 }
 
 void Router::handle_link_frame(LinkId link, std::string_view bytes, TimePoint arrival_time) {
   modules_->receive_frame(link, bytes, arrival_time);
+  modules_->restart.detect_peer_restart(link);
 }
 
 void Router::handle_link_datagram(LinkId link, std::string_view bytes, TimePoint arrival_time) {

@@ -46,6 +46,8 @@ class Router {
   // A datagram of the link's current connection, which may be lost, duplicated or reordered. It needs a
   // preview like a frame.
   void handle_link_datagram(LinkId link, std::string_view bytes, TimePoint arrival_time = kNever);
+  // One of the neighbor's Output::restart_datagrams.
+  void handle_restart_datagram(LinkId link, std::string_view bytes);
   // While a connection is not writable, the router sends only keepalives on it. A new connection is writable.
   void set_link_writable(LinkId link, bool is_writable);
 

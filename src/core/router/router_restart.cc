@@ -3,6 +3,10 @@
 
 namespace pomona {
 
+void Router::handle_restart_datagram(LinkId link, std::string_view bytes) {
+  modules_->begin_input().restart.handle_datagram(link, bytes);
+}
+
 bool Router::is_ready_for_handover() const {
   return modules_->restart.is_ready();
 }
@@ -14,11 +18,14 @@ std::string Router::export_handover() {
 tl::expected<void, std::string> Router::import_handover(std::string_view bytes) {
   Modules& modules = *modules_;
   modules.restart.handle_import();
-  return pomona::import_handover(
-      modules.restart.get_modules(), bytes,
-      {.handle_adjacency_up = [&](LinkId link) { modules.handle_adjacency_up(link); },
-       // The head-end's messages wait for its tunnels.
-       .propagate_graph_changes = [&] { modules.propagate_graph_changes(); }});
+  return pomona::import_handover(modules.restart.get_modules(), bytes,
+                                 {.handle_adjacency_up =
+                                      [&](LinkId link) {
+                                        modules.handle_adjacency_up(link);
+                                        modules.restart.handle_imported_link(link);
+                                      },
+                                  // The head-end's messages wait for its tunnels.
+                                  .propagate_graph_changes = [&] { modules.propagate_graph_changes(); }});
 }
 
 Reply Router::Modules::begin_restart() {

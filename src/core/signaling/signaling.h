@@ -93,6 +93,7 @@ class Signaling {
   [[nodiscard]] std::optional<std::string> find_handover_obstacle() const;
   // Whether anything but hops remains, which export_hops would lose.
   [[nodiscard]] bool has_unsent_state() const;
+  [[nodiscard]] Duration estimate_round_trip(const Hop& hop) const;  // Of its whole path.
   void export_hops(wire::Handover& handover);
   // Requires the adjacencies of `handover`, and no hop.
   [[nodiscard]] tl::expected<void, std::string> import_hops(const wire::Handover& handover);

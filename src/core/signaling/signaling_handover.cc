@@ -27,9 +27,12 @@ bool is_about_to_send(const Hop& hop) {
 
 }  // namespace
 
+Duration Signaling::estimate_round_trip(const Hop& hop) const {
+  return transit_router_.estimate_round_trip(hop.path);
+}
+
 Duration Signaling::compute_restart_age_limit(const Hop& hop) const {
-  return std::min(kRestartAgeLimit + transit_router_.estimate_round_trip(hop.path),
-                  evidence_.get_limit(hop.in_label).age);
+  return std::min(kRestartAgeLimit + estimate_round_trip(hop), evidence_.get_limit(hop.in_label).age);
 }
 
 bool Signaling::has_old_evidence(const Hop& hop) const {

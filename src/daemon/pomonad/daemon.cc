@@ -57,10 +57,11 @@ tl::expected<Daemon::Resources, std::string> Daemon::open_resources(
   }
   auto listener = handover ? FileDescriptor(dup(handover->link_socket.get())) : open_listener(config.listen);
   return std::move(listener).and_then([&](FileDescriptor socket) {
-    return open_datagram_socket(socket).map([&](FileDescriptor datagram_socket) {
-      return Resources{std::move(socket), std::move(datagram_socket), std::move(*store),
-                       std::move(*stored_state)};
-    });
+    return (handover ? FileDescriptor(dup(handover->datagram_socket.get())) : open_datagram_socket(socket))
+        .map([&](FileDescriptor datagram_socket) {
+          return Resources{std::move(socket), std::move(datagram_socket), std::move(*store),
+                           std::move(*stored_state)};
+        });
   });
 }
 

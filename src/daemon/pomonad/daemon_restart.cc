@@ -66,6 +66,8 @@ ProcessHandover Daemon::finish_handover() {
   http_.reset();  // Nothing would read a request that an idle connection got during the export.
   ProcessHandover handover = export_handover();
   handover.link_socket = FileDescriptor(dup(transport_.get_listener()));
+  handover.datagram_socket = FileDescriptor(dup(transport_.get_datagram_socket()));
+  handover.restart_paths = transport_.export_restart_paths();
   handover.api_socket = std::move(api_socket);
   return handover;
 }
@@ -86,6 +88,9 @@ tl::expected<void, std::string> Daemon::import_handover(const ProcessHandover& h
     if (config_.is_emulation_enabled && config_.links.contains(link)) {
       transport_.set_emulation_state(make_link_id(link), state);
     }
+  }
+  for (const auto& [link, path] : handover.restart_paths) {
+    transport_.import_restart_path(link, path);
   }
   return host_.get_router().import_handover(handover.router);
 }

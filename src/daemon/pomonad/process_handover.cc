@@ -29,6 +29,26 @@ FileDescriptor create_memory_file() {
   return FileDescriptor(memfd_create("pomonad-handover", MFD_CLOEXEC));
 }
 
+void encode_restart_path(const RestartPath& path, wire::RestartPath& encoded) {
+  encoded.set_sending_secrets(&path.sending_secrets, sizeof(DatagramSecrets));
+  encoded.set_receiving_secrets(&path.receiving_secrets, sizeof(DatagramSecrets));
+  encoded.set_is_dialed(path.route.is_dialed);
+  encoded.set_own_address(&path.route.own_address.storage, path.route.own_address.length);
+  encoded.set_peer_address(&path.route.peer_address.storage, path.route.peer_address.length);
+}
+
+RestartPath decode_restart_path(const wire::RestartPath& encoded) {
+  const auto copy_bytes = [](const std::string& bytes, auto& target) {
+    return static_cast<socklen_t>(bytes.copy(reinterpret_cast<char*>(&target), sizeof(target)));
+  };
+  RestartPath path{.route = {.is_dialed = encoded.is_dialed()}};
+  copy_bytes(encoded.sending_secrets(), path.sending_secrets);
+  copy_bytes(encoded.receiving_secrets(), path.receiving_secrets);
+  path.route.own_address.length = copy_bytes(encoded.own_address(), path.route.own_address.storage);
+  path.route.peer_address.length = copy_bytes(encoded.peer_address(), path.route.peer_address.storage);
+  return path;
+}
+
 // Returns a file that is positioned at its start, or none.
 FileDescriptor write_handover(const ProcessHandover& handover) {
   wire::ProcessHandover encoded;
@@ -41,6 +61,10 @@ FileDescriptor write_handover(const ProcessHandover& handover) {
   encoded.set_start_error(handover.start_error);
   for (const auto& [link, state] : handover.emulation_states) {
     (*encoded.mutable_emulation_states())[link] = static_cast<std::uint32_t>(state);
+  }
+  encoded.set_datagram_socket(handover.datagram_socket.get());
+  for (const auto& [link, path] : handover.restart_paths) {
+    encode_restart_path(path, (*encoded.mutable_restart_paths())[to_integer(link)]);
   }
   FileDescriptor file = create_memory_file();
   const bool is_written =
@@ -62,6 +86,10 @@ ProcessHandover read_handover(int descriptor) {
                            encoded.start_error()};
   for (const auto& [link, state] : encoded.emulation_states()) {
     handover.emulation_states[link] = static_cast<EmulationState>(state);
+  }
+  handover.datagram_socket = FileDescriptor(encoded.datagram_socket());
+  for (const auto& [link, path] : encoded.restart_paths()) {
+    handover.restart_paths[LinkId{link}] = decode_restart_path(path);
   }
   return handover;
 }
@@ -122,7 +150,8 @@ std::string execute_program(ProcessHandover& handover, char* const* arguments) {
   const FileDescriptor previous_program = std::exchange(
       handover.previous_program, FileDescriptor(is_fallback ? -1 : open("/proc/self/exe", O_PATH)));
   if (const FileDescriptor file = write_handover(handover); file.is_open()) {
-    for (const int descriptor : {file.get(), handover.link_socket.get(), handover.api_socket.get()}) {
+    for (const int descriptor : {file.get(), handover.link_socket.get(), handover.api_socket.get(),
+                                 handover.datagram_socket.get()}) {
       fcntl(descriptor, F_SETFD, 0);
     }
     fcntl(previous_program.get(), F_SETFD, FD_CLOEXEC);

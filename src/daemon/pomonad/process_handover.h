@@ -8,6 +8,7 @@
 #include <tl/expected.hpp>
 
 #include "core/model/emulation_state.h"
+#include "daemon/transport/restart_datagrams.h"
 #include "formats/files/file_descriptor.h"
 
 namespace pomona {
@@ -26,6 +27,8 @@ struct ProcessHandover {
   FileDescriptor previous_program{-1};
   std::string start_error;
   std::map<std::string, EmulationState> emulation_states;
+  FileDescriptor datagram_socket{-1};
+  std::map<LinkId, RestartPath> restart_paths;
 };
 
 // The path by which this process was started. Unlike /proc/self/exe, it keeps its symbolic links.

@@ -129,6 +129,8 @@ void RouterHost::deliver_link_event(LinkId link, const StreamEvent& event) {
       return router_.handle_link_frame(link, event.data, event.arrival_time);
     case StreamEvent::Kind::kDatagram:
       return router_.handle_link_datagram(link, event.data, event.arrival_time);
+    case StreamEvent::Kind::kRestartDatagram:
+      return router_.handle_restart_datagram(link, event.data);
     case StreamEvent::Kind::kBlocked:
     case StreamEvent::Kind::kWritable:
       return router_.set_link_writable(link, event.kind == StreamEvent::Kind::kWritable);
@@ -149,6 +151,7 @@ void RouterHost::deliver_session_event(const SessionId& session, const StreamEve
     case StreamEvent::Kind::kBlocked:
     case StreamEvent::Kind::kWritable:
     case StreamEvent::Kind::kDatagram:
+    case StreamEvent::Kind::kRestartDatagram:
       return;
     case StreamEvent::Kind::kClosed:
       return router_.handle_session_closed(session);
@@ -191,6 +194,8 @@ void RouterHost::send_frames(const Output& output) {
   }
   transport_.flush_frames();
   transport_.send_datagrams(output.link_datagrams);
+  transport_.prepare_restart_paths(output.restarting_links);
+  transport_.send_restart_datagrams(output.restart_datagrams);
   for (const LinkId link : output.link_closes) {
     transport_.close_stream(link);
   }

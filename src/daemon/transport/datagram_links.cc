@@ -24,14 +24,14 @@ DatagramLinks::Socket::Socket(DatagramLinks& owner, FileDescriptor socket)
             [&owner](std::uint32_t /*events*/) { owner.read_datagrams(); }),
       host(convert_to_endpoint(find_own_address(descriptor).value()).host) {}
 
-DatagramLinks::DatagramLinks(const Connection::Environment& environment, FileDescriptor socket)
-    : environment_(environment) {
+DatagramLinks::DatagramLinks(const Connection::Environment& environment, FileDescriptor socket,
+                             OtherDatagramHandler handle_other_datagram)
+    : environment_(environment), handle_other_datagram_(std::move(handle_other_datagram)) {
   sockets_.emplace_back(*this, std::move(socket));
 }
 
 // The listener's address may have no route to the peer. The datagrams then leave from that of the connection.
-DatagramLinks::Socket& DatagramLinks::choose_dialer_socket(const Connection& connection) {
-  const SocketAddress own_address = find_own_address(connection.get_socket()).value();
+DatagramLinks::Socket& DatagramLinks::choose_dialer_socket(const SocketAddress& own_address) {
   const std::string host = convert_to_endpoint(own_address).host;
   const auto match = std::ranges::find_if(sockets_, [&](const Socket& socket) {
     return socket.host == host || socket.host == "::" ||
@@ -57,7 +57,9 @@ void DatagramLinks::add_connection(LinkId link, Connection& connection) {
   }
   links_.push_back({.id = link,
                     .connection = &connection,
-                    .socket = is_dialed ? &choose_dialer_socket(connection) : &sockets_.front(),
+                    .socket = is_dialed
+                                  ? &choose_dialer_socket(find_own_address(connection.get_socket()).value())
+                                  : &sockets_.front(),
                     .address = address,
                     .is_dialed = is_dialed,
                     .sealer = DatagramSealer(make_source(!is_dialed)),
@@ -81,8 +83,8 @@ DatagramLinks::Link* DatagramLinks::find_link(LinkId id) {
 }
 
 void DatagramLinks::update_watch() {
-  const bool is_deferred =
-      links_.size() <= kMaxDeferredLinkCount && std::ranges::all_of(links_, &Link::is_local);
+  const bool is_deferred = !prompt_reading_end_ && links_.size() <= kMaxDeferredLinkCount &&
+                           std::ranges::all_of(links_, &Link::is_local);
   for (Socket& socket : sockets_) {
     socket.watch.set_events(is_deferred ? 0U : EPOLLIN);
   }
@@ -116,6 +118,10 @@ void DatagramLinks::seal_datagram(Link& link, const DatagramContent& content) {
 }
 
 void DatagramLinks::flush_datagrams(TimePoint now) {
+  if (prompt_reading_end_ && *prompt_reading_end_ <= now) {
+    prompt_reading_end_.reset();
+    update_watch();
+  }
   for (const HeldDatagram& datagram : outgoing_) {
     if (Link& link = *find_link(datagram.link); datagram.due_time <= now && link.connection->is_passing()) {
       seal_datagram(link, {.payload = datagram.payload});
@@ -203,6 +209,9 @@ void DatagramLinks::handle_datagram(std::span<unsigned char> datagram, const Add
       std::ranges::find_if(links_, [id = DatagramOpener::read_connection_id(datagram)](const Link& entry) {
         return entry.opener.get_connection_id() == id;
       });
+  if (link == links_.end() && handle_other_datagram_(datagram, source.widen())) {
+    return;
+  }
   const std::uint64_t old_sequence = link == links_.end() ? 0 : link->opener.get_highest_sequence();
   const auto content = link == links_.end() ? std::nullopt : link->opener.open_datagram(datagram);
   if (!content ||
@@ -227,6 +236,28 @@ void DatagramLinks::report_datagram(const Link& link, std::string payload, TimeP
     environment_.listener.handle_event(*link.connection, StreamEvent::Kind::kDatagram, std::move(payload),
                                        arrival_time);
   }
+}
+
+SocketAddress DatagramLinks::Address::widen() const {
+  SocketAddress address{.length = length};
+  std::memcpy(&address.storage, &storage, sizeof(storage));
+  return address;
+}
+
+DatagramRoute DatagramLinks::get_route(LinkId link) {
+  const Link& entry = *find_link(link);
+  return {entry.is_dialed, find_own_address(entry.connection->get_socket()).value(), entry.address.widen()};
+}
+
+void DatagramLinks::send_datagram(const DatagramRoute& route, std::string_view datagram) {
+  const Socket& socket = route.is_dialed ? choose_dialer_socket(route.own_address) : sockets_.front();
+  sendto(socket.descriptor.get(), datagram.data(), datagram.size(), 0,
+         reinterpret_cast<const sockaddr*>(&route.peer_address.storage), route.peer_address.length);
+}
+
+void DatagramLinks::read_promptly_until(TimePoint time) {
+  prompt_reading_end_ = time;
+  update_watch();
 }
 
 }  // namespace pomona

@@ -15,9 +15,20 @@
 
 namespace pomona {
 
+// Between which addresses the datagrams of a link travel.
+struct DatagramRoute {
+  bool is_dialed = false;
+  SocketAddress own_address;   // Of the connection.
+  SocketAddress peer_address;  // Its length is 0 until the acceptor has learned it.
+};
+
 class DatagramLinks {
  public:
-  DatagramLinks(const Connection::Environment& environment, FileDescriptor socket);
+  // Gets each datagram of no connection, and returns whether it has accepted it.
+  using OtherDatagramHandler = std::function<bool(std::span<unsigned char>, const SocketAddress& source)>;
+
+  DatagramLinks(const Connection::Environment& environment, FileDescriptor socket,
+                OtherDatagramHandler handle_other_datagram);
 
   // `connection` is established, and is removed before it is closed.
   void add_connection(LinkId link, Connection& connection);
@@ -32,11 +43,20 @@ class DatagramLinks {
   // When flush_datagrams next has a datagram to send, or kNever.
   [[nodiscard]] TimePoint get_next_deadline() const;
 
+  // These serve the datagrams of a restart. `link` has a connection.
+  [[nodiscard]] DatagramRoute get_route(LinkId link);
+  void send_datagram(const DatagramRoute& route, std::string_view datagram);
+  // Until `time`, each arrival wakes the router.
+  void read_promptly_until(TimePoint time);
+  [[nodiscard]] int get_socket() const { return sockets_.front().descriptor.get(); }
+
  private:
   // An address of IPv4 or IPv6.
   struct Address {
     sockaddr_in6 storage{};
     socklen_t length = 0;
+
+    [[nodiscard]] SocketAddress widen() const;
   };
 
   struct Socket {
@@ -72,7 +92,7 @@ class DatagramLinks {
   };
 
   Link* find_link(LinkId id);
-  Socket& choose_dialer_socket(const Connection& connection);
+  Socket& choose_dialer_socket(const SocketAddress& own_address);
   void seal_datagram(Link& link, const DatagramContent& content);
   void send_sealed_datagrams();
   // Returns whether the socket may hold more.
@@ -82,6 +102,8 @@ class DatagramLinks {
   void update_watch();
 
   Connection::Environment environment_;
+  OtherDatagramHandler handle_other_datagram_;
+  std::optional<TimePoint> prompt_reading_end_;
   std::list<Socket> sockets_;  // The first has the port of the listener.
   std::vector<Link> links_;
   std::vector<HeldDatagram> outgoing_;  // To other machines.

@@ -25,6 +25,8 @@ class Dialer {
   // The full interval applies after this connection, so a peer that closes each one causes no busy loop.
   void handle_established(TimePoint now);
   void retry_immediately();
+  // The next attempt goes to `address`, and later ones to the endpoint again.
+  void set_next_address(const SocketAddress& address) { untried_addresses_ = {address}; }
 
   [[nodiscard]] TimePoint get_next_attempt_time() const { return next_attempt_time_; }
   // The passes over all addresses that failed before the present attempt.

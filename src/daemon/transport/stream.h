@@ -9,9 +9,18 @@ namespace pomona {
 
 using StreamId = std::variant<LinkId, SessionId>;
 
-// The events of one connection are kConnected, any number of the middle kinds, and kClosed.
+// The events of one connection are kConnected, any number of the middle kinds, and kClosed. A
+// kRestartDatagram belongs to no connection.
 struct StreamEvent {
-  enum class Kind : std::uint8_t { kConnected, kFrame, kBlocked, kWritable, kDatagram, kClosed };
+  enum class Kind : std::uint8_t {
+    kConnected,
+    kFrame,
+    kBlocked,
+    kWritable,
+    kDatagram,
+    kClosed,
+    kRestartDatagram
+  };
 
   StreamId stream;
   Kind kind = Kind::kFrame;

@@ -14,7 +14,8 @@ Transport::Transport(Poller& poller, FileDescriptor listener, FileDescriptor dat
       report_failure_(std::move(report_failure)),
       listener_(std::move(listener)),
       listener_watch_(poller, listener_.get(), [this](std::uint32_t /*events*/) { accept_connection(); }),
-      datagrams_({poller, *this, counters_}, std::move(datagram_socket)) {
+      datagrams_({poller, *this, counters_}, std::move(datagram_socket),
+                 std::bind_front(&Transport::receive_restart_datagram, this)) {
   apply_settings(std::move(settings));
   listener_watch_.set_events(EPOLLIN);
 }
@@ -132,7 +133,15 @@ void Transport::apply_emulation_state(LinkId link, EmulationState state, TimePoi
       connection->set_emulation(stream.emulated_delay, state);
     }
   }
+  if (state != EmulationState::kUp) {
+    restart_datagrams_.handle_cut(link);
+  }
   if (state == EmulationState::kSignal) {
+    if (was_up && restart_datagrams_.has_path(link) &&
+        (stream.connection == nullptr || stream.connection->get_phase() != Connection::Phase::kEstablished)) {
+      // An adjacency that a restart retains has no connection.
+      events_.push_event({id, StreamEvent::Kind::kClosed, "loss of signal", time});
+    }
     stream.signal_loss_time = was_up ? time : kNever;
     close_connections(id, "loss of signal");
     stream.signal_loss_time = kNever;
@@ -210,6 +219,7 @@ void Transport::run_connection_timers(TimePoint now) {
 void Transport::run_timers(TimePoint now) {
   flush_frames();
   datagrams_.flush_datagrams(now);
+  restart_datagrams_.flush_datagrams(now);
   run_connection_timers(now);
   report_key_proofs();
   if (now >= accept_resume_time_) {
@@ -219,8 +229,8 @@ void Transport::run_timers(TimePoint now) {
 }
 
 TimePoint Transport::get_next_deadline() const {
-  TimePoint deadline = std::min(
-      {accept_resume_time_, emulation_schedule_.get_next_due_time(), datagrams_.get_next_deadline()});
+  TimePoint deadline = std::min({accept_resume_time_, emulation_schedule_.get_next_due_time(),
+                                 datagrams_.get_next_deadline(), restart_datagrams_.get_next_deadline()});
   TimePoint delivery_deadline = kNever;
   for (Connection* connection : scheduled_connections_) {
     deadline = std::min(deadline, connection->get_timeout_time());

@@ -9,9 +9,9 @@
 #include <set>
 
 #include "daemon/transport/connection.h"
-#include "daemon/transport/datagram_links.h"
 #include "daemon/transport/dialer.h"
 #include "daemon/transport/event_queue.h"
+#include "daemon/transport/restart_datagrams.h"
 #include "emulation/emulation_schedule.h"
 
 namespace pomona {
@@ -73,6 +73,14 @@ class Transport : private Connection::Listener {
   // Hands the queued frames to their links. The emulated delay counts from this call.
   void flush_frames();
 
+  // In transport_restart.cc. The first two take the fields of Output.
+  void prepare_restart_paths(std::span<const LinkId> links);
+  void send_restart_datagrams(std::span<const LinkFrame> datagrams);
+  // Of each link that has a connection. Call it once, as the last use of this object.
+  [[nodiscard]] std::map<LinkId, RestartPath> export_restart_paths();
+  void import_restart_path(LinkId link, const RestartPath& path) { restart_datagrams_.set_path(link, path); }
+  [[nodiscard]] int get_datagram_socket() const { return datagrams_.get_socket(); }
+
   // Extends the timeout of each later handshake.
   void set_handshake_grace(Duration grace) { handshake_grace_ = grace; }
   // Dials one connection at most, if that is due.
@@ -131,6 +139,9 @@ class Transport : private Connection::Listener {
   void limit_unauthenticated_connections();
   tl::expected<NetworkKey, std::string> admit_dialer(Connection& connection, const Preamble& preamble);
 
+  // transport_restart.cc
+  bool receive_restart_datagram(std::span<unsigned char> datagram, const SocketAddress& source);
+
   Poller& poller_;
   TransportSettings settings_;
   std::optional<std::set<std::string>> selected_replicas_;
@@ -150,6 +161,7 @@ class Transport : private Connection::Listener {
   EventQueue events_;
   TransportCounters counters_;
   DatagramLinks datagrams_;
+  RestartDatagrams restart_datagrams_{datagrams_};
 };
 
 }  // namespace pomona

@@ -81,6 +81,29 @@ void Channel::send_datagram(const SimulatedHost& host, const std::string& bytes)
   }
 }
 
+// The keys need no model, since a router ignores these datagrams unless it retains the adjacency.
+void Channel::send_restart_datagram(const SimulatedHost& host, const std::string& bytes) {
+  const std::size_t end_index = get_end_index(host);
+  const TimePoint send_time = ends_[end_index].host->charge_sent_frame();
+  if (ends_[end_index].emulation_state != EmulationState::kUp || loss_.draw_loss() ||
+      (conditions_.datagram_loss > 0 && environment_.random.draw_chance(conditions_.datagram_loss))) {
+    return;
+  }
+  Direction direction;
+  const TimePoint arrival =
+      enqueue_packet(direction, end_index, send_time, kDatagramHeaderBytes + std::ssize(bytes)) +
+      delays_.at(end_index);
+  environment_.scheduler.schedule_at(
+      arrival, [this, end_index, bytes, cut_count = ends_[end_index].cut_count] {
+        const End& receiver = ends_[1 - end_index];
+        if (ends_[end_index].cut_count == cut_count && receiver.emulation_state != EmulationState::kSignal) {
+          receiver.host->post_input(source_ + 1, [this, bytes](Router& router) {
+            router.handle_restart_datagram(std::get<LinkId>(identity_), bytes);
+          });
+        }
+      });
+}
+
 // Like frames, they wait in the delay line of a paused sender.
 void Channel::deliver_datagrams(const Connection& connection, std::size_t sender_index) {
   if (ends_[sender_index].host->get_state() == ProcessState::kPaused) {
@@ -110,6 +133,12 @@ void Channel::close_connection(const SimulatedHost& host) {
 void Channel::set_emulation_state(const SimulatedHost& host, EmulationState state) {
   const std::size_t end_index = get_end_index(host);
   const bool was_up = std::exchange(ends_[end_index].emulation_state, state) == EmulationState::kUp;
+  ends_[end_index].cut_count += state == EmulationState::kUp ? 0 : 1;
+  if (was_up && state == EmulationState::kSignal && !ends_[end_index].connection &&
+      ends_[end_index].has_restart_path) {
+    // An adjacency that a restart retains has no connection.
+    post_closed(nullptr, end_index, "loss of signal", host.read_clocks().monotonic);
+  }
   for (const Connection& connection : list_connections()) {
     Direction& direction = (*connection)[end_index];
     direction.line.set_state(state);
@@ -295,7 +324,9 @@ void Channel::post_closed(const Connection& connection, std::size_t end_index, s
                                 [&](const SessionId& session) { router.handle_session_closed(session); }},
                      identity_);
         }
-        close_end(connection, end_index);
+        if (connection) {
+          close_end(connection, end_index);
+        }
       });
 }
 

@@ -42,6 +42,8 @@ class Channel {
   // `host` is the end that acts: the initiator or the acceptor.
   void send_frame(const SimulatedHost& host, std::string bytes);
   void send_datagram(const SimulatedHost& host, const std::string& bytes);
+  void prepare_restart_path(const SimulatedHost& host) { ends_[get_end_index(host)].has_restart_path = true; }
+  void send_restart_datagram(const SimulatedHost& host, const std::string& bytes);
   void close_connection(const SimulatedHost& host);
   void set_emulation_state(const SimulatedHost& host, EmulationState state);
   // An end that is not configured has no connection, and neither opens nor accepts one.
@@ -83,6 +85,8 @@ class Channel {
     SimulatedHost* host = nullptr;
     EmulationState emulation_state = EmulationState::kUp;
     bool is_configured = false;
+    bool has_restart_path = false;
+    std::uint64_t cut_count = 0;
     Connection connection;  // As the router knows it. It changes only in a slice, or with a kill.
   };
 

@@ -23,6 +23,11 @@ Simulator::Simulator(Topology topology, std::vector<RouterSettings> settings, co
             .on_reconfigured = [this, index] { configure_channels(index); },
             .on_handover =
                 [this, index] {
+                  for (Channel* channel : nodes_[index].channels) {
+                    if (std::holds_alternative<LinkId>(channel->get_identity())) {
+                      channel->prepare_restart_path(*nodes_[index].host);
+                    }
+                  }
                   close_channels(nodes_[index], /*is_power_loss=*/false);
                   configure_channels(index);
                 }});
@@ -227,6 +232,12 @@ void Simulator::send_frames(const SimulatedHost& host, Output& output) {
   }
   for (const LinkFrame& datagram : output.link_datagrams) {
     links_.at(datagram.link)->send_datagram(host, datagram.bytes);
+  }
+  for (const LinkId link : output.restarting_links) {
+    links_.at(link)->prepare_restart_path(host);
+  }
+  for (const LinkFrame& datagram : output.restart_datagrams) {
+    links_.at(datagram.link)->send_restart_datagram(host, datagram.bytes);
   }
   for (const LinkId link : output.link_closes) {
     links_.at(link)->close_connection(host);

@@ -13,9 +13,11 @@ class Restart : public Scenario {
   void hand_over(const std::string& router, const std::function<void()>& on_handover = [] {}) {
     const std::uint64_t boot_id = get_simulator().get_boot_id(router);
     ASSERT_EQ(get_outcome(run_command(router, RestartRouter{})), "ok");
-    ASSERT_TRUE(get_simulator().run_until(get_simulator().get_time() + 9s, [&] {
-      return get_simulator().get_boot_id(router) != boot_id;
-    })) << get_status(router).restart_error;
+    // Simulator::run_until would not evaluate its predicate at a handover.
+    for (const UnixTime deadline = get_simulator().get_time() + 9s;
+         get_simulator().get_boot_id(router) == boot_id; run_for(100us)) {
+      ASSERT_LT(get_simulator().get_time(), deadline) << get_status(router).restart_error;
+    }
     on_handover();
   }
 
@@ -106,6 +108,72 @@ TEST_F(Restart, RefreshesTheEvidenceOfALongPathFirst) {
   EXPECT_EQ(get_down_count("a/t"), 0);
 }
 
+// A new connection takes 1.2 s on these links, and the evidence is up to 1.2 s old when it starts.
+TEST_F(Restart, KeepsTheEvidenceFlowingOnLongLinks) {
+  start_network(make_line('c', 150ms));
+  add_tunnel("a/t", {"c", 100});
+  add_tunnel("c/t", {"a", 100});
+  for (int round = 0; round < 5; ++round) {
+    for (const char* router : {"a", "b", "c"}) {
+      hand_over(router);
+      run_for(4s);
+    }
+  }
+  EXPECT_EQ(get_down_count("a/t") + get_down_count("c/t"), 0);
+}
+
+TEST_F(Restart, IsRefusedAtOnceIfNoEvidenceCouldOutlastIt) {
+  start_network(make_line('e', 150ms));
+  add_tunnel("a/t", {"e", 100});
+  const Reply reply = run_command("b", RestartRouter{});
+  ASSERT_FALSE(reply.has_value());
+  EXPECT_THAT(reply.error().message, HasSubstr("the evidence for a/t would expire"));
+  EXPECT_FALSE(get_status("b").is_restarting);
+}
+
+// TCP delivers a segment that is lost twice 780 ms late on this link, and the handshake's timeout is 800 ms.
+TEST_F(Restart, OutlastsTheRepeatedLossOfAnyFrameOfItsHandshake) {
+  start_network(make_line('b', 30ms));
+  add_tunnel("a/t", {"b", 100});
+  add_tunnel("b/t", {"a", 100});
+  for (const char* restarted_router : {"a", "b"}) {
+    for (const std::string sender : {"a", "b"}) {
+      for (int round = 0; round < 40; ++round) {
+        const int lost_index = round % 2;
+        hand_over(restarted_router);
+        run_for(40ms);  // The old connection has ended.
+        int index = 0;
+        get_network().set_output_hook([&](const std::string& router, Output& output) {
+          const bool is_lost = router == sender && !output.link_frames.empty() && index++ == lost_index;
+          get_simulator().set_link_conditions("ab", {.stream_jitter = is_lost ? 1s : 0s});
+        });
+        run_for(4s);
+        get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
+        ASSERT_EQ(sum_counter("adjacency_losses"), 0) << restarted_router << sender << lost_index;
+      }
+    }
+  }
+  EXPECT_EQ(get_down_count("a/t") + get_down_count("b/t"), 0);
+}
+
+TEST_F(Restart, OutlastsACloseThatArrivesAfterTheHoldTime) {
+  start_network(make_line('b', 1ms));
+  add_tunnel("a/t", {"b", 100});
+  // What b sends after it has the echo of its marker is late.
+  get_network().set_output_hook([this](const std::string& /*router*/, Output& output) {
+    if (!output.restarting_links.empty()) {
+      get_simulator().schedule_handler(
+          {}, [this] { get_simulator().set_link_conditions("ab", {.queueing_delay = 900ms}); });
+    }
+  });
+  hand_over("b");
+  get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
+  get_simulator().set_link_conditions("ab", {});
+  run_for(3s);
+  EXPECT_EQ(sum_counter("adjacency_losses"), 0);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
 TEST_F(Restart, RestoresTheAgeLimits) {
   start_network(make_line('j', 2ms));
   add_tunnel("a/t", {"j", 100});
@@ -189,6 +257,16 @@ TEST_F(Restart, ACutMeanwhileIsRepaired) {
   add_tunnel("a/t", {"d", 100});
   hand_over("b", [this] { cut_link("bd"); });
   run_for(2500ms);
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cd"));
+}
+
+TEST_F(Restart, ALossOfSignalMeanwhileIsRepairedWithoutTheTimeout) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {"d", 100});
+  hand_over("b");
+  run_for(2ms);  // The connection has ended, and the next is not up.
+  cut_link("ab");
+  run_for(400ms);  // The repair may wait for the start of b, which takes up to 200 ms.
   EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cd"));
 }
 
