@@ -20,6 +20,7 @@ def client(ring):
 def test_every_operation_matches_the_description(create_lab):
     topology = make_ring(srlgs=["duct"], admin_groups=["gold"])
     topology["links"][2].update(srlgs=["sea"], admin_groups=["red"])
+    topology["links"][3].update(srlgs=["sea"])
     client = CheckedClient(create_lab(topology), "r0")
 
     def call(method, path, body=None, expected_status=200, **options):
@@ -43,6 +44,9 @@ def test_every_operation_matches_the_description(create_lab):
     call("DELETE", TUNNEL, None, 204, name="u")
     call("PUT", "/v1/forwarding/acknowledgment", {"boot_id": table["boot_id"], "version": 2}, 204)
     call("PUT", "/v1/forwarding/acknowledgment", {"boot_id": table["boot_id"], "version": 3}, 409)
+    protected = call("PUT", TUNNEL, {**REQUEST, "protection": "standby"}, 201, name="p")
+    assert call("POST", TUNNEL + "/switch", name="p")["path"] == protected["standby_path"]
+    call("DELETE", TUNNEL, None, 204, name="p")
     call("POST", "/v1/reoptimize", None, 204)
 
     call("PUT", "/v1/loads", {"loads": [{"link": "r3_r0", "load_mbps": 7}], "expiry_ms": 600000}, 204)
