@@ -43,6 +43,7 @@ LinkChange predict_links(const ReportedNetwork& current, const Topology& topolog
   std::set<std::string> used_links;  // They are up, even if an end does not answer.
   for (const TunnelView& tunnel : current.tunnels) {
     used_links.insert(tunnel.path.begin(), tunnel.path.end());
+    used_links.insert(tunnel.standby_path.begin(), tunnel.standby_path.end());
   }
   LinkChange change;
   for (const TopologyLink& link : topology.links) {
@@ -70,10 +71,10 @@ LinkChange predict_links(const ReportedNetwork& current, const Topology& topolog
   return change;
 }
 
-// Renames the removed links in the tunnel's path, and adds those that no router has reported.
-void add_removed_links(TunnelView& tunnel, const LinkViews& current, LinkChange& change) {
-  std::string router = tunnel.head_end;
-  for (std::string& name : tunnel.path) {
+// Renames the removed links in a path from `router`, and adds those that no router has reported.
+void add_removed_links(std::string router, std::vector<std::string>& path, const LinkViews& current,
+                       LinkChange& change) {
+  for (std::string& name : path) {
     const LinkView* before = find_link_view(current, router, name);
     const LinkView* after = find_link_view(change.after, router, name);
     if (after != nullptr && (before == nullptr || before->neighbor == after->neighbor)) {
@@ -196,6 +197,10 @@ class ChangePredictor {
   }
 
   bool review_tunnel(double optional_move_probability, TunnelIndex index) {
+    if (const ModelTunnel& tunnel = model_.get_tunnels()[index];
+        !tunnel.standby_edges.empty() && !assess_diversity(graph_, tunnel.edges, tunnel.standby_edges)) {
+      head_ends_.set_path(index, tunnel.edges);
+    }
     if (breaks_constraint(index)) {
       // A head-end makes one attempt for a broken constraint, whereas a link's owner asks again.
       if (!head_ends_.move_tunnel(index, SetupKind::kConstraintMove)) {
@@ -217,7 +222,7 @@ class ChangePredictor {
 
   [[nodiscard]] std::vector<EdgeIndex> list_overbooked_edges(TunnelIndex index) const {
     std::vector<EdgeIndex> edges;
-    std::ranges::copy_if(model_.get_tunnels()[index].edges, std::back_inserter(edges),
+    std::ranges::copy_if(model_.get_tunnels()[index].list_held_edges(), std::back_inserter(edges),
                          std::bind_front(&ChangePredictor::is_overbooked, this));
     return edges;
   }
@@ -228,15 +233,18 @@ class ChangePredictor {
     Risks risks;
     for (const TunnelIndex partner : tunnel.partners) {
       if (model_.get_tunnels()[partner].view->name == tunnel.view->spec.constraints.diverse_from) {
-        risks = collect_risks(graph_, model_.get_tunnels()[partner].edges);
+        risks = collect_risks(graph_, model_.get_tunnels()[partner].list_held_edges());
       }
     }
     ModelQuery query(model_, index);
     query.get().level = AdmissionLevel::kIgnoreBandwidth;
     query.get().diverse_links = risks.links;
     query.get().diverse_srlgs = risks.srlgs;
-    const std::optional<ReasonCode> reason = check_path(head_ends_.get_view(), query.get(), tunnel.edges);
-    return reason && reason != ReasonCode::kLinkDown;
+    const auto is_broken = [&](std::span<const EdgeIndex> edges) {
+      const std::optional<ReasonCode> reason = check_path(head_ends_.get_view(), query.get(), edges);
+      return reason && reason != ReasonCode::kLinkDown;
+    };
+    return is_broken(tunnel.edges) || (!tunnel.standby_edges.empty() && is_broken(tunnel.standby_edges));
   }
 
   // Names the lowest priorities for a reload that its router refuses. Returns whether there are any.
@@ -282,7 +290,9 @@ ChangePrediction predict_change(const ReportedNetwork& current, const Topology& 
     if (!topology_index.find_router(tunnel.head_end)) {
       prediction.deleted_tunnels.push_back({tunnel.head_end, tunnel.name});
     } else {
-      add_removed_links(initial.tunnels.emplace_back(tunnel), current.links, change);
+      TunnelView& view = initial.tunnels.emplace_back(tunnel);
+      add_removed_links(view.head_end, view.path, current.links, change);
+      add_removed_links(view.head_end, view.standby_path, current.links, change);
     }
   }
   initial.links = change.before;

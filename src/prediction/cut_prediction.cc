@@ -102,12 +102,12 @@ FailurePrediction CutPredictor::predict_failure(const Failure& failure, const Pr
 
 std::vector<TunnelAssignment> CutPredictor::assign_tunnels(std::span<const TunnelAssignment> assignments) {
   std::vector<TunnelAssignment> previous;
-  for (const auto& [index, view, is_saved, edges] : assignments) {
+  for (const auto& [index, view, is_saved, edges, standby_edges] : assignments) {
     const ModelTunnel& tunnel = initial_.get_tunnels()[index];
-    previous.push_back({index, tunnel.view, tunnel.is_saved, tunnel.edges});
+    previous.push_back({index, tunnel.view, tunnel.is_saved, tunnel.edges, tunnel.standby_edges});
     initial_.set_path(index, {});
     initial_.replace_request(index, *view, is_saved);
-    initial_.set_path(index, edges);
+    initial_.set_path(index, edges, standby_edges);
     head_ends_.set_path(index, {});
   }
   head_ends_.start_ordered_run();  // It takes every changed tunnel from `initial_`.

@@ -38,6 +38,7 @@ struct TunnelAssignment {
   const TunnelView* view = nullptr;
   bool is_saved = true;
   std::vector<EdgeIndex> edges;
+  std::vector<EdgeIndex> standby_edges;
 };
 
 struct PredictionOptions {

@@ -86,8 +86,9 @@ class DrainPredictor {
       if (links.contains(std::string(graph_.get_link_name(edge)))) {
         std::ranges::copy_if(
             model_.get_tunnels_on(edge), std::inserter(staying, staying.end()), [&](TunnelIndex index) {
-              return std::ranges::count(model_.list_drained_edges(model_.get_tunnels()[index].edges), edge) >
-                     0;
+              const ModelTunnel& tunnel = model_.get_tunnels()[index];
+              return std::ranges::count(model_.list_drained_edges(tunnel.edges), edge) > 0 ||
+                     std::ranges::count(model_.list_drained_edges(tunnel.standby_edges), edge) > 0;
             });
       }
     }
@@ -126,6 +127,10 @@ class DrainPredictor {
     if (!tunnel.partners.empty() && !finder_.find_path(view_, query.get())) {
       return make_obstacle(ReasonCode::kDiversity,
                            "is diverse from " + model_.get_tunnels()[tunnel.partners.front()].view->name);
+    }
+    if (model_.list_drained_edges(tunnel.edges).empty() &&
+        !find_protected_pair(finder_, view_, query.get())) {
+      return make_obstacle(ReasonCode::kDiversity, "can be the standby path");
     }
     DrainObstacle obstacle = make_obstacle(ReasonCode::kInsufficientBandwidth,
                                            fmt::format("has {} Mbit/s free", spec.bandwidth_mbps));

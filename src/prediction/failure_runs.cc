@@ -65,6 +65,9 @@ void FailureRuns::run_nominally() {
   while (std::ranges::count_if(head_ends_.list_down_tunnels(), restore_tunnel) > 0 ||
          !std::exchange(postponed, {}).empty()) {
   }
+  for (const TunnelIndex index : list_switched_tunnels()) {
+    head_ends_.build_standby(index);
+  }
 }
 
 void FailureRuns::run_at_random() {
@@ -76,11 +79,13 @@ void FailureRuns::run_at_random() {
   }
   const double repair_probability = 2 * head_ends_.draw_fraction();
   schedule.run_until_stable([&](TunnelIndex index) {
+    const ModelTunnel& tunnel = model_.get_tunnels()[index];
     if (std::ranges::binary_search(terminated_, index)) {
       release_terminated_tunnel(index);
-    } else if (is_cut(index) && (!is_repairable(index) || head_ends_.draw_fraction() > repair_probability ||
-                                 !head_ends_.repair_tunnel(index))) {
-      head_ends_.set_path(index, {});
+    } else if ((is_cut(tunnel.edges) || is_cut(tunnel.standby_edges)) &&
+               (!is_repairable(index) || head_ends_.draw_fraction() > repair_probability ||
+                !head_ends_.repair_tunnel(index))) {
+      release_cut_paths(index);
     }
     return true;
   });
@@ -92,10 +97,10 @@ void FailureRuns::run_in_order(std::span<const TunnelIndex> order, Mbps waste_pe
   std::vector<std::pair<EdgeIndex, Mbps>> waste;
   const auto add_waste = [&](TunnelIndex index) {
     const ModelTunnel& tunnel = model_.get_tunnels()[index];
-    for (const EdgeIndex edge : tunnel.edges) {
+    for (const EdgeIndex edge : tunnel.list_held_edges()) {
       const Mbps waste_mbps = std::min<Mbps>(tunnel.view->spec.bandwidth_mbps * waste_percent / 100,
                                              model_.get_graph().get_edge(edge).free_mbps);
-      if (waste_mbps > 0 && std::ranges::count(initial_.get_tunnels()[index].edges, edge) == 0) {
+      if (waste_mbps > 0 && !initial_.get_tunnels()[index].holds(edge)) {
         model_.add_reservation(edge, 0, waste_mbps);
         waste.emplace_back(edge, waste_mbps);
       }
@@ -111,6 +116,11 @@ void FailureRuns::run_in_order(std::span<const TunnelIndex> order, Mbps waste_pe
     }
   }
   release_cut_tunnels();
+  for (const TunnelIndex index : list_switched_tunnels()) {
+    if (head_ends_.build_standby(index)) {
+      add_waste(index);
+    }
+  }
   std::ranges::for_each(order, restore_tunnel);
   while (std::ranges::count_if(head_ends_.list_down_tunnels(), restore_tunnel) > 0) {
   }
@@ -120,14 +130,23 @@ void FailureRuns::run_in_order(std::span<const TunnelIndex> order, Mbps waste_pe
   }
 }
 
-bool FailureRuns::is_cut(TunnelIndex index) const {
-  return find_lost_range(head_ends_.get_view(), {}, model_.get_tunnels()[index].edges).end > 0;
+bool FailureRuns::is_cut(std::span<const EdgeIndex> edges) const {
+  return find_lost_range(head_ends_.get_view(), {}, edges).end > 0;
+}
+
+std::vector<TunnelIndex> FailureRuns::list_switched_tunnels() const {
+  std::vector<TunnelIndex> indexes;
+  std::ranges::copy_if(head_ends_.get_changed_tunnels(), std::back_inserter(indexes),
+                       [this](TunnelIndex index) { return model_.get_tunnels()[index].lacks_standby(); });
+  model_.sort_for_setup(indexes);
+  return indexes;
 }
 
 // A tunnel that another one names as its partner may have an LSP from before that.
 bool FailureRuns::is_repairable(TunnelIndex index) const {
   const Constraints& constraints = model_.get_tunnels()[index].view->spec.constraints;
-  return constraints.diverse_from.empty() && constraints.explicit_hops.empty();
+  return constraints.diverse_from.empty() && constraints.explicit_hops.empty() &&
+         !model_.get_tunnels()[index].is_protected();
 }
 
 // Returns an entry for each of `affected_`.
@@ -136,12 +155,13 @@ std::vector<PlannedTunnel> FailureRuns::compute_plan() {
   for (const auto* indexes : {&affected_, &terminated_}) {
     for (const TunnelIndex index : *indexes) {
       const ModelTunnel& tunnel = model_.get_tunnels()[index];
+      const std::vector<EdgeIndex>& edges = is_cut(tunnel.edges) ? tunnel.edges : tunnel.standby_edges;
       tunnels.push_back({.id = tunnel.id,
                          .bandwidth_mbps = tunnel.view->spec.bandwidth_mbps,
                          .priority = tunnel.view->spec.priority,
                          .is_head_end_routed = tunnel.is_head_end_routed() || indexes == &terminated_,
                          .constraints = tunnel.constraints,
-                         .current_edges = {tunnel.edges.begin(), tunnel.edges.end()}});
+                         .current_edges = {edges.begin(), edges.end()}});
     }
   }
   Placement placement(model_.get_graph(), head_ends_.get_finder(), failure_, list_addresses(tunnels));
@@ -158,11 +178,11 @@ void FailureRuns::release_terminated_tunnel(TunnelIndex index) {
 
 void FailureRuns::release_cut_tunnels() {
   std::ranges::for_each(terminated_, std::bind_front(&FailureRuns::release_terminated_tunnel, this));
-  for (const TunnelIndex index : affected_) {
-    if (is_cut(index)) {
-      head_ends_.set_path(index, {});
-    }
-  }
+  std::ranges::for_each(affected_, std::bind_front(&FailureRuns::release_cut_paths, this));
+}
+
+void FailureRuns::release_cut_paths(TunnelIndex index) {
+  head_ends_.release_lost_paths(index, [this](EdgeIndex edge) { return is_cut({&edge, 1}); });
 }
 
 }  // namespace pomona

@@ -24,17 +24,20 @@ class FailureRuns {
   // Follows HeadEndModel::start_random_run. It uses no plan, because the routers may have none for this
   // failure, or an outdated one.
   void run_at_random();
-  // Repairs the affected tunnels in `order`, and then restores the others in that order. Each new path takes
-  // `waste_percent` more than its bandwidth until `inspect_outcome` has returned.
+  // Repairs the affected tunnels in `order`, and builds the new standbys, and restores the others in that
+  // order. Each new path takes `waste_percent` more than its bandwidth until `inspect_outcome` has returned.
   void run_in_order(std::span<const TunnelIndex> order, Mbps waste_percent,
                     const std::function<void()>& inspect_outcome);
 
  private:
-  [[nodiscard]] bool is_cut(TunnelIndex index) const;
+  [[nodiscard]] bool is_cut(std::span<const EdgeIndex> edges) const;
+  // The protected tunnels that have lost one of their paths in this run, in the order of their setups.
+  [[nodiscard]] std::vector<TunnelIndex> list_switched_tunnels() const;
   [[nodiscard]] bool is_repairable(TunnelIndex index) const;
   std::vector<PlannedTunnel> compute_plan();
   void release_terminated_tunnel(TunnelIndex index);
   void release_cut_tunnels();
+  void release_cut_paths(TunnelIndex index);
 
   const NetworkModel& initial_;
   HeadEndModel& head_ends_;

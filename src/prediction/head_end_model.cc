@@ -61,7 +61,9 @@ std::vector<TunnelIndex> HeadEndModel::list_down_tunnels() const {
 }
 
 bool HeadEndModel::is_on_drain(TunnelIndex index) const {
-  return !model_.list_drained_edges(model_.get_tunnels()[index].edges).empty();
+  const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  return !model_.list_drained_edges(tunnel.edges).empty() ||
+         !model_.list_drained_edges(tunnel.standby_edges).empty();
 }
 
 void HeadEndModel::start_ordered_run() {
@@ -72,7 +74,7 @@ void HeadEndModel::start_ordered_run() {
         tunnel.view != initial.view || tunnel.is_saved != initial.is_saved) {
       replace_request(index, *initial.view, initial.is_saved);
     }
-    set_path(index, initial.edges);
+    set_path(index, initial.edges, initial.standby_edges);
   }
   involved_tunnels_.merge(std::exchange(changed_tunnels_, {}));
   path_changes_.clear();
@@ -111,9 +113,10 @@ double HeadEndModel::draw_fraction() {
   return std::ldexp(random_(), -32);
 }
 
-void HeadEndModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges) {
+void HeadEndModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges,
+                            std::span<const EdgeIndex> standby_edges) {
   const ModelTunnel& tunnel = model_.get_tunnels()[index];
-  path_changes_.push_back({index, tunnel.edges, tunnel.view->spec.bandwidth_mbps});
+  path_changes_.push_back({index, tunnel.list_held_edges(), tunnel.view->spec.bandwidth_mbps});
   changed_tunnels_.insert(index);
   if (edges.empty()) {
     down_tunnels_.insert(index);
@@ -121,7 +124,7 @@ void HeadEndModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges)
     down_tunnels_.erase(index);
     has_contention_ |= blocked_tunnels_.contains(index);
   }
-  model_.set_path(index, edges);
+  model_.set_path(index, edges, standby_edges);
 }
 
 void HeadEndModel::replace_request(TunnelIndex index, const TunnelView& view, bool is_saved) {
@@ -130,24 +133,35 @@ void HeadEndModel::replace_request(TunnelIndex index, const TunnelView& view, bo
 }
 
 bool HeadEndModel::signal_path(const ModelSetup& setup, std::span<const EdgeIndex> edges, bool may_preempt) {
+  const std::vector<EdgeIndex>& standby_edges = model_.get_tunnels()[setup.index].standby_edges;
+  const bool keeps_standby = setup.request == nullptr && !standby_edges.empty() &&
+                             assess_diversity(model_.get_graph(), edges, standby_edges) == Diversity::kNode;
+  return signal_paths(setup, edges, keeps_standby ? standby_edges : std::vector<EdgeIndex>(), may_preempt);
+}
+
+bool HeadEndModel::signal_paths(const ModelSetup& setup, std::span<const EdgeIndex> active_edges,
+                                std::span<const EdgeIndex> standby_edges, bool may_preempt) {
   const TunnelView& view = *get_request(setup).view;
+  EdgeList edges(standby_edges.begin(), standby_edges.end());
+  edges.insert(edges.end(), active_edges.begin(), active_edges.end());
   const auto lacks_bandwidth = [&](EdgeIndex edge) {
     return model_.get_missing_mbps(setup.index, view.spec.bandwidth_mbps, edge) > 0;
   };
-  const auto victims = !may_preempt && std::ranges::any_of(edges, lacks_bandwidth)
-                           ? std::nullopt
-                           : model_.find_victims(setup.index, view.spec, edges);
+  EdgeList full_edges;
+  std::ranges::copy_if(edges, std::back_inserter(full_edges), lacks_bandwidth);
+  std::optional<std::vector<TunnelIndex>> victims(std::in_place);
+  if (!full_edges.empty()) {
+    victims = may_preempt ? model_.find_victims(setup.index, view.spec, edges) : std::nullopt;
+  }
   if (!victims) {
     return false;
   }
-  for (const EdgeIndex edge : edges) {
-    if (lacks_bandwidth(edge)) {
-      Priority& priority = preemption_edges_.try_emplace(edge, kLowestPriority).first->second;
-      priority = std::min(priority, view.spec.priority);
-    }
+  for (const EdgeIndex edge : full_edges) {
+    Priority& priority = preemption_edges_.try_emplace(edge, kLowestPriority).first->second;
+    priority = std::min(priority, view.spec.priority);
   }
   for (const TunnelIndex victim : *victims) {
-    set_path(victim, {});
+    release_lost_paths(victim, [&](EdgeIndex edge) { return std::ranges::count(full_edges, edge) > 0; });
     record_shortage();
     preempting_priority_ = std::min(preempting_priority_, view.spec.priority);
     recent_victims_.push_back(victim);
@@ -158,7 +172,8 @@ bool HeadEndModel::signal_path(const ModelSetup& setup, std::span<const EdgeInde
   if (setup.request != nullptr) {
     replace_request(setup.index, view);
   }
-  set_path(setup.index, edges);
+  set_path(setup.index, std::span(edges).subspan(standby_edges.size()),
+           std::span(edges).first(standby_edges.size()));
   return true;
 }
 
@@ -197,6 +212,12 @@ bool HeadEndModel::restore_tunnel(TunnelIndex index) {
 }
 
 bool HeadEndModel::move_tunnel(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave) {
+  return model_.get_tunnels()[index].standby_edges.empty() ? move_active_path(index, kind, edges_to_leave)
+                                                           : move_pair(index, kind, edges_to_leave);
+}
+
+bool HeadEndModel::move_active_path(TunnelIndex index, SetupKind kind,
+                                    std::span<const EdgeIndex> edges_to_leave) {
   const SetupPolicy& policy = get_setup_policy(kind);
   if (policy.may_move_partners) {
     return set_up_path({index, kind}, AdmissionLevel::kUnreservedOnly);
@@ -224,7 +245,7 @@ bool HeadEndModel::move_tunnel(TunnelIndex index, SetupKind kind, std::span<cons
 }
 
 bool HeadEndModel::relieve_congestion(TunnelIndex index) {
-  for (const EdgeIndex edge : model_.get_tunnels()[index].edges) {
+  for (const EdgeIndex edge : model_.get_tunnels()[index].list_held_edges()) {
     if (model_.is_congested(edge) && move_tunnel(index, SetupKind::kCongestionMove, {&edge, 1})) {
       return true;
     }
@@ -327,7 +348,7 @@ bool HeadEndModel::signal_suggestion(const ModelSetup& setup, std::span<const Ed
                                      bool allows_drained) {
   ModelQuery query(model_, setup.index, get_request(setup));
   complete_query(query, setup, AdmissionLevel::kIgnoreBandwidth).allows_drained = allows_drained;
-  if (edges.empty() || check_path(view_, query.get(), edges)) {
+  if (edges.empty() || needs_pair(setup) || check_path(view_, query.get(), edges)) {
     return false;
   }
   // The Path that another hop refuses may hold the bandwidth just then.
@@ -340,6 +361,9 @@ bool HeadEndModel::signal_suggestion(const ModelSetup& setup, std::span<const Ed
 }
 
 bool HeadEndModel::set_up_path(const ModelSetup& setup, AdmissionLevel level, bool may_move_partners) {
+  if (needs_pair(setup)) {
+    return set_up_pair(setup, level);
+  }
   const bool may_preempt = level == AdmissionLevel::kPreempt;
   const bool allows_detour = !may_preempt && may_take_detour(setup);
   ModelQuery query(model_, setup.index, get_request(setup));
@@ -355,7 +379,9 @@ bool HeadEndModel::set_up_path(const ModelSetup& setup, AdmissionLevel level, bo
 
 std::vector<TunnelIndex> HeadEndModel::list_movable_partners(const ModelSetup& setup) const {
   std::vector<TunnelIndex> partners = get_request(setup).partners;
-  std::erase_if(partners, [this](TunnelIndex index) { return model_.get_tunnels()[index].edges.empty(); });
+  std::erase_if(partners, [this](TunnelIndex index) {
+    return model_.get_tunnels()[index].edges.empty() || model_.get_tunnels()[index].is_protected();
+  });
   std::ranges::sort(partners, {}, [this](TunnelIndex index) { return model_.get_tunnels()[index].id; });
   partners.erase(std::ranges::unique(partners).begin(), partners.end());
   return partners;
@@ -371,8 +397,8 @@ std::string HeadEndModel::explain_impossible_swap(const ModelSetup& setup) {
     query.add_partner_credits(model_.get_tunnels()[partner]);
   }
   complete_query(query, setup, AdmissionLevel::kPreempt).allows_credited_drained = false;
-  const std::optional<DiverseSet> set =
-      choose_diverse_set(query.get(), partners, {&setup.index, 1}, /*credits_swapped=*/true);
+  const std::optional<DiverseSet> set = choose_diverse_set(get_request(setup), query.get(), partners,
+                                                           {&setup.index, 1}, /*credits_swapped=*/true);
   return set && !set->partner_paths.empty()
              ? describe_impossible_swap(
                    model_.get_tunnels()[partners[set->partner_paths.front().first]].view->name)
@@ -390,7 +416,7 @@ bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, 
   if (avoids_drains) {
     query.allows_drained = query.allows_credited_drained = false;
   }
-  std::optional<DiverseSet> set = choose_diverse_set(query, partners);
+  std::optional<DiverseSet> set = choose_diverse_set(tunnel, query, partners);
   if (!set) {  // The partners may move first, which frees their bandwidth.
     ModelQuery credited(model_, setup.index, tunnel, partners);
     complete_query(credited, setup, level).allows_drained = query.allows_drained;
@@ -398,7 +424,7 @@ bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, 
       credited.add_partner_credits(model_.get_tunnels()[partner]);
     }
     credited.get().allows_credited_drained = false;
-    set = choose_diverse_set(credited.get(), partners);
+    set = choose_diverse_set(tunnel, credited.get(), partners);
   }
   const auto move_partner = [&](const auto& move) {
     return signal_path({partners[move.first], SetupKind::kPartnerMove}, move.second.edges);
@@ -411,19 +437,22 @@ bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, 
   // In a swap, the partners hold their present paths until the tunnel has its new one.
   set = model_.get_tunnels()[setup.index].edges.empty()
             ? std::nullopt
-            : choose_diverse_set(query, partners, {&setup.index, 1});
+            : choose_diverse_set(tunnel, query, partners, {&setup.index, 1});
   return set && signal_path(setup, set->first.edges, may_preempt) &&
          std::ranges::all_of(set->partner_paths, move_partner);
 }
 
 // The search for a set returns the first solution, which ties decide, and not the best one.
-std::optional<DiverseSet> HeadEndModel::choose_diverse_set(PathQuery query,
+std::optional<DiverseSet> HeadEndModel::choose_diverse_set(const ModelTunnel& request, PathQuery query,
                                                            std::span<const TunnelIndex> partners,
                                                            std::span<const TunnelIndex> swapped,
                                                            bool credits_swapped) {
   std::vector<std::span<const EdgeIndex>> present_paths(partners.size());
   std::ranges::transform(partners, present_paths.begin(),
                          [this](TunnelIndex index) { return std::span(model_.get_tunnels()[index].edges); });
+  std::vector<Diversity> diversities(partners.size());
+  std::ranges::transform(partners, diversities.begin(),
+                         [&](TunnelIndex index) { return model_.get_required_diversity(request, index); });
   Exclusions own_exclusions;
   std::vector<Exclusions> partner_exclusions(partners.size());
   std::optional<ModelQuery> partner_query;
@@ -443,7 +472,8 @@ std::optional<DiverseSet> HeadEndModel::choose_diverse_set(PathQuery query,
     }
     return result;
   };
-  std::optional<DiverseSet> set = find_diverse_set(finder_, view_, query, present_paths, make_partner_query);
+  std::optional<DiverseSet> set =
+      find_diverse_set(finder_, view_, query, present_paths, make_partner_query, diversities);
   while (set && draw_deviation()) {
     if (const std::size_t choice = random_() % (set->partner_paths.size() + 1); choice == 0) {
       exclude_random_edge(set->first.edges, own_exclusions, query);
@@ -452,7 +482,7 @@ std::optional<DiverseSet> HeadEndModel::choose_diverse_set(PathQuery query,
       partner_exclusions[index].push_back(path.edges[random_() % path.edges.size()]);
     }
     std::optional<DiverseSet> other =
-        find_diverse_set(finder_, view_, query, present_paths, make_partner_query);
+        find_diverse_set(finder_, view_, query, present_paths, make_partner_query, diversities);
     if (!other) {
       break;
     }

@@ -3,10 +3,12 @@
 // allow.
 #pragma once
 
+#include <functional>
 #include <random>
 
 #include "core/model/setup_policy.h"
 #include "core/paths/diverse_pair.h"
+#include "core/paths/protected_pair.h"
 #include "prediction/model_query.h"
 
 namespace pomona {
@@ -33,7 +35,7 @@ class HeadEndModel {
  public:
   struct PathChange {
     TunnelIndex index = 0;
-    std::vector<EdgeIndex> old_edges;
+    std::vector<EdgeIndex> old_edges;  // Of both paths.
     Mbps old_bandwidth_mbps = 0;
   };
 
@@ -52,7 +54,7 @@ class HeadEndModel {
   [[nodiscard]] std::vector<TunnelIndex> list_down_tunnels() const;  // In the order of their setups.
   // The tunnels whose initial path uses a drained element.
   [[nodiscard]] const std::vector<TunnelIndex>& get_draining_tunnels() const { return draining_tunnels_; }
-  [[nodiscard]] bool is_on_drain(TunnelIndex index) const;
+  [[nodiscard]] bool is_on_drain(TunnelIndex index) const;  // With either path.
   // The tunnels that have changed in an earlier run.
   [[nodiscard]] const std::set<TunnelIndex>& get_involved_tunnels() const { return involved_tunnels_; }
   // Whether, in any run, a setup has lacked bandwidth that the initial network has, or has had to wait.
@@ -81,7 +83,10 @@ class HeadEndModel {
   void add_effort(std::uint64_t effort) { other_effort_ += effort; }
   double draw_fraction();  // From 0 to 1.
 
-  void set_path(TunnelIndex index, std::span<const EdgeIndex> edges);
+  void set_path(TunnelIndex index, std::span<const EdgeIndex> edges,
+                std::span<const EdgeIndex> standby_edges = {});
+  // Releases each path of the tunnel that has a lost edge. A standby takes over from the active path.
+  void release_lost_paths(TunnelIndex index, const std::function<bool(EdgeIndex)>& is_lost);
   // Releases the tunnel's path. See NetworkModel::replace_request.
   void replace_request(TunnelIndex index, const TunnelView& view, bool is_saved = true);
   // Applies the policy of `setup` to `query`.
@@ -94,7 +99,11 @@ class HeadEndModel {
   // Tries `edges` without a search. With `allows_drained` they may cross further drained elements.
   bool signal_suggestion(const ModelSetup& setup, std::span<const EdgeIndex> edges,
                          bool allows_drained = false);
+  // A saved request keeps its standby unless that shares a risk with `edges`.
   bool signal_path(const ModelSetup& setup, std::span<const EdgeIndex> edges, bool may_preempt = false);
+  bool signal_paths(const ModelSetup& setup, std::span<const EdgeIndex> edges,
+                    std::span<const EdgeIndex> standby_edges, bool may_preempt = false);
+  bool build_standby(TunnelIndex index);
   bool repair_tunnel(TunnelIndex index);
   bool restore_tunnel(TunnelIndex index);
   bool move_tunnel(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave = {});
@@ -119,11 +128,19 @@ class HeadEndModel {
   [[nodiscard]] bool may_take_detour(const ModelSetup& setup) const;
   [[nodiscard]] std::size_t get_max_run_count() const;
   void record_shortage() { has_shortage_ = has_had_shortage_ = true; }
+  [[nodiscard]] bool needs_pair(const ModelSetup& setup) const;
+  bool set_up_pair(const ModelSetup& setup, AdmissionLevel level);
+  // Keeps the active path, or else the standby path, if a pair with it `is_acceptable`.
+  std::optional<ProtectedPair> choose_pair(TunnelIndex index, PathQuery query, bool keeps_active,
+                                           const std::function<bool(const ProtectedPair&)>& is_acceptable);
+  bool move_pair(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave);
+  bool move_active_path(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave);
   bool move_partners(const ModelSetup& setup, AdmissionLevel level, bool avoids_drains);
   [[nodiscard]] std::vector<TunnelIndex> list_movable_partners(const ModelSetup& setup) const;
   // The partners may take the present path of the tunnel in `swapped`, and with `credits_swapped` its
   // bandwidth.
-  std::optional<DiverseSet> choose_diverse_set(PathQuery query, std::span<const TunnelIndex> partners,
+  std::optional<DiverseSet> choose_diverse_set(const ModelTunnel& request, PathQuery query,
+                                               std::span<const TunnelIndex> partners,
                                                std::span<const TunnelIndex> swapped = {},
                                                bool credits_swapped = false);
 

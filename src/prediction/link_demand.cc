@@ -6,7 +6,8 @@ namespace pomona {
 namespace {
 
 // Returns those of `indexes` that have no route at any bandwidth.
-std::vector<TunnelIndex> overbook_links(HeadEndModel& head_ends, std::span<const TunnelIndex> indexes) {
+std::vector<TunnelIndex> overbook_links(HeadEndModel& head_ends, std::span<const TunnelIndex> indexes,
+                                        bool needs_standbys) {
   if (indexes.empty()) {
     return {};
   }
@@ -19,7 +20,13 @@ std::vector<TunnelIndex> overbook_links(HeadEndModel& head_ends, std::span<const
   for (const TunnelIndex index : indexes) {
     ModelQuery query(head_ends.get_model(), index);
     query.get().level = AdmissionLevel::kPreempt;
-    if (const std::optional<Path> path = head_ends.get_finder().find_path(view, query.get())) {
+    const ModelTunnel& tunnel = head_ends.get_model().get_tunnels()[index];
+    PathFinder& finder = head_ends.get_finder();
+    if (const std::optional<ProtectedPair> pair = needs_standbys && tunnel.is_protected()
+                                                      ? find_protected_pair(finder, view, query.get())
+                                                      : std::nullopt) {
+      head_ends.set_path(index, pair->active.edges, pair->standby.edges);
+    } else if (const std::optional<Path> path = finder.find_path(view, query.get())) {
       head_ends.set_path(index, path->edges);
     } else {
       routeless_tunnels.push_back(index);
@@ -34,7 +41,13 @@ LinkDemands predict_link_demands(const NetworkModel& model, std::span<const Fail
                                  const ProgressHandler& report_progress) {
   HeadEndModel normal(model);
   NetworkModel& upgraded = normal.get_model();
-  for (const TunnelIndex index : overbook_links(normal, normal.list_down_tunnels())) {
+  std::vector<TunnelIndex> incomplete_tunnels = normal.list_down_tunnels();
+  for (TunnelIndex index = 0; index < model.get_tunnels().size(); ++index) {
+    if (model.get_tunnels()[index].lacks_standby()) {
+      incomplete_tunnels.push_back(index);
+    }
+  }
+  for (const TunnelIndex index : overbook_links(normal, incomplete_tunnels, /*needs_standbys=*/true)) {
     normal.replace_request(index, *model.get_tunnels()[index].view, /*is_saved=*/false);
   }
   LinkDemands demands{.routeless_tunnels = std::vector<std::vector<TunnelIndex>>(failures.size())};
@@ -48,7 +61,8 @@ LinkDemands predict_link_demands(const NetworkModel& model, std::span<const Fail
   PredictorPool(upgraded, report_progress)
       .run_tasks(failures.size(), [&](CutPredictor& predictor, std::size_t failure_index) {
         const auto record_demands = [&](HeadEndModel& head_ends, const FailurePrediction& prediction) {
-          demands.routeless_tunnels[failure_index] = overbook_links(head_ends, prediction.down);
+          demands.routeless_tunnels[failure_index] =
+              overbook_links(head_ends, prediction.down, /*needs_standbys=*/false);
           const std::scoped_lock lock(demands_mutex);
           for (EdgeIndex edge = 0; edge < demands.edges.size(); ++edge) {
             EdgeDemand& demand = demands.edges[edge];

@@ -8,14 +8,20 @@ namespace pomona {
 
 ModelQuery::ModelQuery(const NetworkModel& model, TunnelIndex index, const ModelTunnel& request,
                        std::span<const TunnelIndex> ignored_partners) {
-  EdgeList partner_edges;
   for (const TunnelIndex partner : request.partners) {
-    if (const auto& edges = model.get_tunnels()[partner].edges;
-        std::ranges::count(ignored_partners, partner) == 0) {
-      partner_edges.insert(partner_edges.end(), edges.begin(), edges.end());
+    if (std::ranges::count(ignored_partners, partner) > 0) {
+      continue;
+    }
+    const bool is_node_diverse = model.get_required_diversity(request, partner) == Diversity::kNode;
+    for (const auto* edges :
+         {&model.get_tunnels()[partner].edges, &model.get_tunnels()[partner].standby_edges}) {
+      const Risks risks = collect_risks(model.get_graph(), *edges, Diversity::kNode);
+      std::ranges::copy(risks.links, std::back_inserter(risks_.links));
+      std::ranges::copy(risks.srlgs, std::back_inserter(risks_.srlgs));
+      std::ranges::copy(risks.routers,
+                        std::back_inserter(is_node_diverse ? risks_.routers : partner_routers_));
     }
   }
-  risks_ = collect_risks(model.get_graph(), partner_edges);
   query_ = {.source = request.head_end,
             .destination = request.tail_end,
             .bandwidth_mbps = request.view->spec.bandwidth_mbps,
@@ -23,15 +29,19 @@ ModelQuery::ModelQuery(const NetworkModel& model, TunnelIndex index, const Model
             .constraints = request.constraints.get(),
             .diverse_links = risks_.links,
             .diverse_srlgs = risks_.srlgs,
+            .diverse_routers = risks_.routers,
+            .preferably_diverse_routers = partner_routers_,
             .honors_avoided = true,
             .allows_drained = true};
   add_credits(model.get_tunnels()[index]);
 }
 
 void ModelQuery::add_credits(const ModelTunnel& tunnel) {
-  for (const EdgeIndex edge : tunnel.edges) {
-    credits_.push_back(
-        {edge, tunnel.view->spec.bandwidth_mbps, tunnel.view->spec.priority, edge == tunnel.edges.back()});
+  for (const auto* edges : {&tunnel.edges, &tunnel.standby_edges}) {
+    for (const EdgeIndex edge : *edges) {
+      credits_.push_back(
+          {edge, tunnel.view->spec.bandwidth_mbps, tunnel.view->spec.priority, edge == edges->back()});
+    }
   }
   query_.credits = credits_;
 }

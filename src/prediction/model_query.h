@@ -27,6 +27,7 @@ class ModelQuery {
   PathQuery query_;
   std::vector<Credit> credits_;
   Risks risks_;
+  std::vector<NodeIndex> partner_routers_;  // A search avoids them if it can.
 };
 
 }  // namespace pomona

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/ledger/victim_selection.h"
+#include "core/paths/path_query.h"
 
 namespace pomona {
 namespace {
@@ -26,7 +27,8 @@ AdvertisedLink advertise_link(const LinkView& link, const std::set<Drain>& drain
 }
 
 void remove_one_index(std::vector<TunnelIndex>& indexes, TunnelIndex index) {
-  indexes.erase(std::ranges::find(indexes, index));
+  // A run mostly removes what it has added itself.
+  indexes.erase(std::find(indexes.rbegin(), indexes.rend(), index).base() - 1);
 }
 
 }  // namespace
@@ -65,6 +67,12 @@ std::vector<TunnelView> make_unsaved_views(std::span<const TunnelName> names) {
     views.push_back({.name = name.name, .head_end = name.head_end});
   }
   return views;
+}
+
+std::vector<EdgeIndex> ModelTunnel::list_held_edges() const {
+  std::vector<EdgeIndex> held_edges = edges;
+  held_edges.insert(held_edges.end(), standby_edges.begin(), standby_edges.end());
+  return held_edges;
 }
 
 void ReportedNetwork::add_database(DatabaseView database) {
@@ -189,24 +197,44 @@ std::vector<EdgeIndex> NetworkModel::list_drained_edges(std::span<const EdgeInde
   return drained;
 }
 
-void NetworkModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges) {
+void NetworkModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges,
+                            std::span<const EdgeIndex> standby_edges) {
   ModelTunnel& tunnel = tunnels_[index];
   const TunnelSpec& spec = tunnel.view->spec;
-  for (const EdgeIndex edge : tunnel.edges) {
-    std::erase(edge_tunnels_[edge], index);
-    add_reservation(edge, spec.priority, -spec.bandwidth_mbps);
+  // Either argument may be one of the present paths.
+  const EdgeList new_edges(edges.begin(), edges.end());
+  const EdgeList new_standby_edges(standby_edges.begin(), standby_edges.end());
+  for (const auto& [path, new_path] :
+       {std::pair(&tunnel.edges, &new_edges), std::pair(&tunnel.standby_edges, &new_standby_edges)}) {
+    // Most changes keep the prefix and the suffix.
+    for (const EdgeIndex edge : *path) {
+      if (std::ranges::count(*new_path, edge) == 0) {
+        remove_one_index(edge_tunnels_[edge], index);
+        add_reservation(edge, spec.priority, -spec.bandwidth_mbps);
+      }
+    }
+    for (const EdgeIndex edge : *new_path) {
+      if (std::ranges::count(*path, edge) == 0) {
+        edge_tunnels_[edge].push_back(index);
+        add_reservation(edge, spec.priority, spec.bandwidth_mbps);
+      }
+    }
+    path->assign(new_path->begin(), new_path->end());
   }
-  tunnel.edges.assign(edges.begin(), edges.end());
-  for (const EdgeIndex edge : tunnel.edges) {
-    edge_tunnels_[edge].push_back(index);
-    add_reservation(edge, spec.priority, spec.bandwidth_mbps);
-  }
+}
+
+Diversity NetworkModel::get_required_diversity(const ModelTunnel& request, TunnelIndex partner) const {
+  const auto get_diversity = [](const TunnelView& view, const TunnelView& other) {
+    return view.spec.constraints.diverse_from == other.name ? view.spec.constraints.diversity
+                                                            : Diversity::kLink;
+  };
+  const TunnelView& partner_view = *tunnels_[partner].view;
+  return std::max(get_diversity(*request.view, partner_view), get_diversity(partner_view, *request.view));
 }
 
 Mbps NetworkModel::get_missing_mbps(TunnelIndex index, Mbps bandwidth_mbps, EdgeIndex edge) const {
   const ModelTunnel& tunnel = tunnels_[index];
-  const Mbps growth_mbps =
-      bandwidth_mbps - (std::ranges::count(tunnel.edges, edge) > 0 ? tunnel.view->spec.bandwidth_mbps : 0);
+  const Mbps growth_mbps = bandwidth_mbps - (tunnel.holds(edge) ? tunnel.view->spec.bandwidth_mbps : 0);
   return growth_mbps > 0 ? growth_mbps - graph_.get_edge(edge).free_mbps : 0;
 }
 
@@ -336,7 +364,7 @@ void NetworkModel::add_tunnel(const TunnelView& view, bool is_saved) {
   const auto index = static_cast<TunnelIndex>(tunnels_.size());
   if (edges.size() == view.path.size() && indexes_.emplace(tunnel.id, index).second) {
     tunnels_.emplace_back(std::move(tunnel)).is_saved = is_saved;
-    set_path(index, edges);
+    set_path(index, edges, resolve_path(make_router_id(view.head_end), view.standby_path));
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <set>
@@ -45,13 +46,23 @@ struct ModelTunnel {
   std::shared_ptr<const ResolvedConstraints> constraints;
   std::vector<TunnelIndex> partners;  // Diversity binds both tunnels.
   std::vector<EdgeIndex> edges;       // Empty while down.
+  std::vector<EdgeIndex> standby_edges;
   std::vector<EdgeIndex> last_edges;  // Of a tunnel that was reported down.
   bool is_saved = true;               // False before its creation and after its deletion.
 
   [[nodiscard]] TunnelName get_name() const { return {view->head_end, view->name}; }
   [[nodiscard]] bool is_head_end_routed() const {
-    return !partners.empty() || !view->spec.constraints.explicit_hops.empty();
+    return !partners.empty() || !view->spec.constraints.explicit_hops.empty() || is_protected();
   }
+  [[nodiscard]] bool is_protected() const { return view->spec.protection == Protection::kStandby; }
+  [[nodiscard]] bool lacks_standby() const {
+    return is_protected() && !edges.empty() && standby_edges.empty();
+  }
+  // Whether either path has `edge`.
+  [[nodiscard]] bool holds(EdgeIndex edge) const {
+    return std::ranges::count(edges, edge) > 0 || std::ranges::count(standby_edges, edge) > 0;
+  }
+  [[nodiscard]] std::vector<EdgeIndex> list_held_edges() const;
 };
 
 class NetworkModel {
@@ -73,6 +84,8 @@ class NetworkModel {
   [[nodiscard]] std::vector<EdgeIndex> resolve_path(RouterId head_end,
                                                     std::span<const std::string> links) const;
   [[nodiscard]] std::vector<std::string> list_link_names(std::span<const EdgeIndex> edges) const;
+  // What the request of a tunnel and that of its partner require of their paths.
+  [[nodiscard]] Diversity get_required_diversity(const ModelTunnel& request, TunnelIndex partner) const;
   // Returns the tunnel as it would be with the request in `view`, without a path.
   [[nodiscard]] ModelTunnel resolve_request(TunnelIndex index, const TunnelView& view) const;
   [[nodiscard]] Mbps get_reserved_mbps(EdgeIndex edge) const;
@@ -83,8 +96,9 @@ class NetworkModel {
   // Applies a reload, and keeps the reservations. `links` must name the same links and neighbors as before.
   GraphChanges set_links(const std::string& router, std::span<const LinkView> links);
   void add_reservation(EdgeIndex edge, Priority priority, Mbps delta_mbps);
-  // Moves the tunnel's reservations to `edges`, which may be empty.
-  void set_path(TunnelIndex index, std::span<const EdgeIndex> edges);
+  // Moves the tunnel's reservations to `edges`, which may be empty, and to `standby_edges`.
+  void set_path(TunnelIndex index, std::span<const EdgeIndex> edges,
+                std::span<const EdgeIndex> standby_edges = {});
   // Requires a tunnel without a path. `view` must outlive its use.
   void replace_request(TunnelIndex index, const TunnelView& view, bool is_saved);
   // The tunnels that the ledgers along `edges` would preempt for this one with `spec`, or nullopt if one

@@ -10,6 +10,7 @@ namespace {
 
 struct PlannedRequest {
   std::vector<std::string> previous_path;
+  std::vector<std::string> previous_standby_path;
   bool is_added = false;
   bool is_changed = false;
 };
@@ -31,7 +32,8 @@ std::vector<PlannedRequest> apply_changes(PlannedNetwork& network, const Planned
     const double grown_mbps =
         static_cast<double>(view.spec.bandwidth_mbps) * (1 + (changes.growth_percent / 100));
     view.spec.bandwidth_mbps = std::clamp<Mbps>(std::llround(grown_mbps), 1, kMaxMbps);
-    PlannedRequest request{std::exchange(view.path, {}), false, changes.growth_percent != 0};
+    PlannedRequest request{std::exchange(view.path, {}), std::exchange(view.standby_path, {}), false,
+                           changes.growth_percent != 0};
     TunnelName name{view.head_end, view.name};
     tunnels.emplace(std::move(name), std::pair(std::move(view), std::move(request)));
   }
@@ -54,6 +56,20 @@ std::vector<PlannedRequest> apply_changes(PlannedNetwork& network, const Planned
     }
   }
   return requests;
+}
+
+void keep_previous_paths(HeadEndModel& head_ends, TunnelIndex index, const PlannedRequest& request) {
+  const NetworkModel& model = head_ends.get_model();
+  const ModelTunnel& tunnel = model.get_tunnels()[index];
+  const RouterId head_end = make_router_id(tunnel.view->head_end);
+  const std::vector<EdgeIndex> edges = model.resolve_path(head_end, request.previous_path);
+  const std::vector<EdgeIndex> standby_edges = model.resolve_path(head_end, request.previous_standby_path);
+  const bool keeps_standby =
+      tunnel.is_protected() && head_ends.signal_suggestion({index}, standby_edges, /*allows_drained=*/true);
+  if (head_ends.signal_suggestion({index}, edges, /*allows_drained=*/true) && keeps_standby &&
+      assess_diversity(model.get_graph(), edges, standby_edges) == Diversity::kNode) {
+    head_ends.signal_paths({index}, edges, standby_edges);
+  }
 }
 
 }  // namespace
@@ -98,9 +114,7 @@ PlannedNetwork place_tunnels(ReportedNetwork state, const PlannedChanges& change
     if (get_request(index).is_added) {
       head_ends.replace_request(index, view, /*is_saved=*/false);
     } else {
-      head_ends.signal_suggestion(
-          {index}, model.resolve_path(make_router_id(view.head_end), get_request(index).previous_path),
-          /*allows_drained=*/true);
+      keep_previous_paths(head_ends, index, get_request(index));
     }
   }
   while (head_ends.restore_down_tunnels()) {
@@ -108,6 +122,11 @@ PlannedNetwork place_tunnels(ReportedNetwork state, const PlannedChanges& change
   for (const TunnelIndex index : changes.reoptimizes ? std::span(indexes) : std::span<const TunnelIndex>()) {
     if (!model.get_tunnels()[index].edges.empty()) {
       head_ends.move_tunnel(index, SetupKind::kReoptimization);
+    }
+  }
+  for (const TunnelIndex index : indexes) {
+    if (model.get_tunnels()[index].lacks_standby()) {
+      head_ends.build_standby(index);
     }
   }
   for (const TunnelIndex index : indexes) {
@@ -127,6 +146,7 @@ PlannedNetwork place_tunnels(ReportedNetwork state, const PlannedChanges& change
     const bool is_refused = tunnel.edges.empty() && get_request(index).is_changed;
     TunnelView& view = (is_refused ? network.refused_tunnels : tunnels).emplace_back(*tunnel.view);
     view.path = model.list_link_names(tunnel.edges);
+    view.standby_path = model.list_link_names(tunnel.standby_edges);
     view.is_up = !tunnel.edges.empty();
   }
   network.state.tunnels = std::move(tunnels);

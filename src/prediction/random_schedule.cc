@@ -88,15 +88,18 @@ bool RandomSchedule::handle_tunnel(TunnelIndex index, const Review& review) {
     return !model_.get_tunnels()[index].is_saved || head_ends_.restore_tunnel(index);
   }
   const bool is_settled = review(index);
-  return head_ends_.is_on_drain(index) ? head_ends_.move_tunnel(index, SetupKind::kDrainMove) : is_settled;
+  if (head_ends_.is_on_drain(index) && head_ends_.move_tunnel(index, SetupKind::kDrainMove)) {
+    return true;
+  }
+  return model_.get_tunnels()[index].lacks_standby() ? head_ends_.build_standby(index)
+                                                     : is_settled && !head_ends_.is_on_drain(index);
 }
 
 void RandomSchedule::delay_release(const HeadEndModel::PathChange& change) {
   const ModelTunnel& tunnel = model_.get_tunnels()[change.index];
   for (const EdgeIndex edge : change.old_edges) {
     const Mbps released_mbps =
-        change.old_bandwidth_mbps -
-        (std::ranges::count(tunnel.edges, edge) > 0 ? tunnel.view->spec.bandwidth_mbps : 0);
+        change.old_bandwidth_mbps - (tunnel.holds(edge) ? tunnel.view->spec.bandwidth_mbps : 0);
     // What a preemptor or a partner has taken was released before.
     if (released_mbps > 0 && model_.get_graph().get_edge(edge).free_mbps >= released_mbps) {
       model_.add_reservation(edge, 0, released_mbps);

@@ -25,6 +25,17 @@ const std::string& get_tunnel_name(const Command& command) {
                                : std::get<PreviewTunnel>(command).name;
 }
 
+std::string find_srlg_name(const ReportedNetwork& state, GroupId srlg) {
+  for (const auto& [router, links] : state.links) {
+    for (const LinkView& link : links) {
+      if (const auto name = std::ranges::find(link.srlgs, srlg, make_group_id); name != link.srlgs.end()) {
+        return *name;
+      }
+    }
+  }
+  return {};
+}
+
 bool is_restore(const RouterRequest* request) {
   const auto* put = std::get_if<PutTunnel>(&request->command);
   return put != nullptr && put->restore;
@@ -36,6 +47,11 @@ RequestModel::RequestModel(const ReportedNetwork& state, RequestModelOptions opt
     : state_(state), options_(std::move(options)), unsaved_views_(make_unsaved_views(options_.new_tunnels)) {
   for (const TunnelView& tunnel : state.tunnels) {
     ++initial_counts_[tunnel.head_end];
+  }
+  for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
+    if (get_tunnel(index).lacks_standby()) {
+      unprotected_tunnels_.push_back(index);
+    }
   }
   begin_run();
 }
@@ -60,6 +76,7 @@ void RequestModel::begin_run() {
   run_->lagging_tunnels.insert(down_tunnels.begin(), down_tunnels.end());
   run_->lagging_tunnels.insert(head_ends_.get_draining_tunnels().begin(),
                                head_ends_.get_draining_tunnels().end());
+  run_->lagging_tunnels.insert(unprotected_tunnels_.begin(), unprotected_tunnels_.end());
   if (is_nominal()) {
     return;
   }
@@ -212,7 +229,7 @@ RequestModel::Phase RequestModel::get_phase(const ModelTunnel& request, bool is_
   const Constraints& constraints = request.view->spec.constraints;
   const bool is_waiting =
       run_->shortens_bounded_waits &&
-      (is_restore || !request.partners.empty() || !constraints.explicit_hops.empty() ||
+      (is_restore || request.is_head_end_routed() ||
        ((constraints.max_delay || constraints.max_hops) && !*run_->shortens_bounded_waits));
   return is_waiting ? Phase::kUnreserved : run_->phase;
 }
@@ -277,11 +294,11 @@ bool RequestModel::handle_saved_tunnel(TunnelIndex index) {
     return true;
   }
   const auto is_congested = [&] {
-    return !is_nominal() &&
-           std::ranges::any_of(tunnel.edges, std::bind_front(&NetworkModel::is_congested, &model_));
+    return !is_nominal() && std::ranges::any_of(tunnel.list_held_edges(),
+                                                std::bind_front(&NetworkModel::is_congested, &model_));
   };
   const bool is_down = tunnel.edges.empty();
-  if (!is_down && !head_ends_.is_on_drain(index) && !is_congested() &&
+  if (!is_down && !tunnel.lacks_standby() && !head_ends_.is_on_drain(index) && !is_congested() &&
       !run_->unoptimized_tunnels.contains(index)) {
     return true;
   }
@@ -295,8 +312,14 @@ bool RequestModel::handle_saved_tunnel(TunnelIndex index) {
     return (suggestion && head_ends_.signal_suggestion({index}, suggestion.mapped())) ||
            head_ends_.restore_tunnel(index);
   }
+  if (head_ends_.is_on_drain(index) && head_ends_.move_tunnel(index, SetupKind::kDrainMove)) {
+    return true;
+  }
+  if (tunnel.lacks_standby()) {
+    return head_ends_.build_standby(index);
+  }
   if (head_ends_.is_on_drain(index)) {
-    return head_ends_.move_tunnel(index, SetupKind::kDrainMove);
+    return false;
   }
   if (run_->unoptimized_tunnels.erase(index) > 0) {
     head_ends_.move_tunnel(index, SetupKind::kReoptimization);
@@ -364,8 +387,9 @@ std::optional<Reply> RequestModel::start_change(TunnelIndex index, const PutTunn
   const bool was_saved = tunnel.is_saved;
   const std::vector<EdgeIndex> edges = holds_down ? std::vector<EdgeIndex>() : tunnel.edges;
   pending.view->reason = holds_down ? std::nullopt : tunnel.view->reason;
+  const std::vector<EdgeIndex> standby_edges = holds_down ? std::vector<EdgeIndex>() : tunnel.standby_edges;
   head_ends_.replace_request(index, *pending.view);
-  head_ends_.set_path(index, edges);
+  head_ends_.set_path(index, edges, standby_edges);
   if (holds_down) {
     run_->held_tunnels.insert(index);
   }
@@ -430,8 +454,9 @@ Reply RequestModel::preview_pair(TunnelIndex index, const PreviewTunnel& preview
     partner_query.add_credits(partner);
   }
   partner_query.get().level = AdmissionLevel::kUnreservedOnly;
-  if (find_diverse_pair(head_ends_.get_finder(), head_ends_.get_view(), own_query.get(),
-                        partner_query.get())) {
+  if (find_diverse_pair(
+          head_ends_.get_finder(), head_ends_.get_view(), own_query.get(), partner_query.get(),
+          std::max(own_view.spec.constraints.diversity, partner_view.spec.constraints.diversity))) {
     return PathPreview{};
   }
   return make_error(ErrorCode::kRefused, "the pair has no two diverse paths");
@@ -453,6 +478,7 @@ TunnelView RequestModel::make_view(TunnelIndex index) {
   TunnelView view = *tunnel.view;
   view.is_up = !tunnel.edges.empty();
   view.path = model_.list_link_names(tunnel.edges);
+  view.standby_path = model_.list_link_names(tunnel.standby_edges);
   if (view.is_up) {
     view.reason.reset();
   } else if (!view.reason && !run_->held_tunnels.contains(index)) {
@@ -472,8 +498,13 @@ Reason RequestModel::explain_failure(const ModelSetup& setup) {
             fmt::format("the database has no router {}", request.view->spec.tail_end)};
   }
   ModelQuery query(model_, setup.index, request);
-  Reason reason = pomona::explain_failure(head_ends_.get_finder(), head_ends_.get_view(),
-                                          head_ends_.complete_query(query, setup, AdmissionLevel::kPreempt));
+  head_ends_.complete_query(query, setup, AdmissionLevel::kPreempt);
+  if (request.is_protected() && setup.kind == SetupKind::kRequest) {
+    return explain_missing_pair(
+        head_ends_.get_finder(), head_ends_.get_view(), query.get(),
+        [this](EdgeIndex /*edge*/, GroupId srlg) { return find_srlg_name(state_, srlg); });
+  }
+  Reason reason = pomona::explain_failure(head_ends_.get_finder(), head_ends_.get_view(), query.get());
   reason.message += head_ends_.explain_impossible_swap(setup);
   return reason;
 }
@@ -524,8 +555,9 @@ void RequestModel::record_margin(TunnelIndex index, AdmissionLevel level) {
   query.credits = {};
   query.level = level;
   query.allows_drained = head_ends_.is_on_drain(index);
-  if (check_path(head_ends_.get_view(), query, tunnel.edges) &&
-      !head_ends_.get_finder().find_path(head_ends_.get_view(), query)) {
+  if (tunnel.is_protected() ? !find_protected_pair(head_ends_.get_finder(), head_ends_.get_view(), query)
+                            : check_path(head_ends_.get_view(), query, tunnel.edges) &&
+                                  !head_ends_.get_finder().find_path(head_ends_.get_view(), query)) {
     marginless_tunnels_.insert(index);
   }
 }

@@ -101,6 +101,7 @@ class RequestModel {
   HeadEndModel head_ends_{initial_};
   NetworkModel& model_ = head_ends_.get_model();
   std::map<std::string, std::size_t> initial_counts_;  // Of saved tunnels, by head-end.
+  std::vector<TunnelIndex> unprotected_tunnels_;       // They lack their standby initially.
   std::set<TunnelIndex> marginless_tunnels_;           // In some run.
   bool has_restored_ = false;
   Priority checked_preempting_priority_ = kLowestPriority;

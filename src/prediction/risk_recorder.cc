@@ -21,8 +21,8 @@ RiskRecorder::RiskRecorder(const NetworkModel& initial, HeadEndModel& head_ends,
 void RiskRecorder::record_run(std::span<const TunnelIndex> lost_tunnels) {
   ++prediction_.run_count;
   for (const TunnelIndex index : head_ends_.get_changed_tunnels()) {
-    for (const EdgeIndex edge : model_.get_tunnels()[index].edges) {
-      if (std::ranges::count(initial_.get_tunnels()[index].edges, edge) == 0) {
+    for (const EdgeIndex edge : model_.get_tunnels()[index].list_held_edges()) {
+      if (!initial_.get_tunnels()[index].holds(edge)) {
         prediction_.is_edge_used[edge] = true;
       }
     }
@@ -49,14 +49,13 @@ void RiskRecorder::check_margins(std::span<const TunnelIndex> lost_tunnels) {
                          [&](TunnelIndex index) { return get_priority(index) >= get_priority(*loser); });
   }
   for (const TunnelIndex index : rivals) {
-    std::vector<EdgeIndex> kept_edges = model_.get_tunnels()[index].edges;
-    if (kept_edges.empty() || initial_.get_tunnels()[index].edges.empty() ||
-        prediction_.at_risk.contains(index)) {
+    const ModelTunnel& initial = initial_.get_tunnels()[index];
+    std::vector<EdgeIndex> kept_edges = model_.get_tunnels()[index].list_held_edges();
+    if (kept_edges.empty() || initial.edges.empty() || prediction_.at_risk.contains(index)) {
       continue;
     }
-    std::erase_if(kept_edges, [&](EdgeIndex edge) {
-      return taken_edges.contains(edge) || std::ranges::count(initial_.get_tunnels()[index].edges, edge) == 0;
-    });
+    std::erase_if(kept_edges,
+                  [&](EdgeIndex edge) { return taken_edges.contains(edge) || !initial.holds(edge); });
     if (lacks_margin(index, kept_edges)) {
       prediction_.at_risk.try_emplace(index);
       record_bottleneck(index, kept_edges);
@@ -78,7 +77,7 @@ void RiskRecorder::record_bottleneck(TunnelIndex index, std::span<const EdgeInde
   std::vector<EdgeIndex> credited_edges(kept_edges.begin(), kept_edges.end());
   for (const TunnelIndex watched : watched_tunnels_) {
     if (watched != index && get_priority(watched) <= get_priority(index)) {
-      std::ranges::copy(model_.get_tunnels()[watched].edges, std::back_inserter(credited_edges));
+      std::ranges::copy(model_.get_tunnels()[watched].list_held_edges(), std::back_inserter(credited_edges));
     }
   }
   const bool is_blocked =

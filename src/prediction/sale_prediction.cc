@@ -21,6 +21,13 @@ bool is_exposed(TunnelIndex index, const FailurePrediction& with_sale,
   return risk->second < without_sale.run_count && loss_count > 0 && (is_blocked || is_always_lost);
 }
 
+bool has_edge(const Sale& sale, const std::function<bool(EdgeIndex)>& is_selected) {
+  return std::ranges::any_of(sale.assignments, [&](const TunnelAssignment& assignment) {
+    return std::ranges::any_of(assignment.edges, is_selected) ||
+           std::ranges::any_of(assignment.standby_edges, is_selected);
+  });
+}
+
 // The links that lack bandwidth, or else the failed ones.
 std::set<std::string> list_limiting_links(const NetworkModel& model, const Failure& failure,
                                           const FailurePrediction& prediction,
@@ -59,11 +66,15 @@ std::optional<Sale> SalePredictor::place_sale(std::vector<TunnelView> views, boo
     const ModelTunnel request = model.resolve_request(index, view);
     const ModelSetup setup{index, SetupKind::kRequest, &request};
     const std::vector<EdgeIndex> edges = model.resolve_path(make_router_id(view.head_end), view.path);
+    const std::vector<EdgeIndex> standby_edges =
+        model.resolve_path(make_router_id(view.head_end), view.standby_path);
     ModelQuery query(model, index, request);
-    const bool is_admissible =
-        !edges.empty() &&
-        !check_path(head_ends_.get_view(), head_ends_.complete_query(query, setup, level), edges);
-    if (!(is_admissible && head_ends_.signal_path(setup, edges, may_preempt)) &&
+    head_ends_.complete_query(query, setup, level);
+    const auto is_admissible = [&](std::span<const EdgeIndex> path) {
+      return !path.empty() && !check_path(head_ends_.get_view(), query.get(), path);
+    };
+    if (!(is_admissible(edges) && (!request.is_protected() || is_admissible(standby_edges)) &&
+          head_ends_.signal_paths(setup, edges, standby_edges, may_preempt)) &&
         !head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly) &&
         !(may_preempt && head_ends_.set_up_path(setup, level))) {
       return std::nullopt;
@@ -75,7 +86,7 @@ std::optional<Sale> SalePredictor::place_sale(std::vector<TunnelView> views, boo
   sale.victims = head_ends_.get_victims();
   for (const TunnelIndex index : head_ends_.get_changed_tunnels()) {
     const ModelTunnel& tunnel = model.get_tunnels()[index];
-    sale.assignments.push_back({index, tunnel.view, tunnel.is_saved, tunnel.edges});
+    sale.assignments.push_back({index, tunnel.view, tunnel.is_saved, tunnel.edges, tunnel.standby_edges});
     if (tunnel.edges.empty() && sale.victims.contains(index)) {
       sale.lost_victims.insert(index);
     }
@@ -146,10 +157,8 @@ std::size_t SalePredictor::find_first_safe_sale(std::span<const Sale> sales, std
 }
 
 bool SalePredictor::is_hit(const Sale& sale, const Failure& failure) const {
-  return std::ranges::any_of(sale.assignments, [&](const TunnelAssignment& assignment) {
-    return std::ranges::any_of(assignment.edges, [&](EdgeIndex edge) {
-      return failure.links.contains(std::string(model_.get_graph().get_link_name(edge)));
-    });
+  return has_edge(sale, [&](EdgeIndex edge) {
+    return failure.links.contains(std::string(model_.get_graph().get_link_name(edge)));
   });
 }
 
@@ -157,10 +166,7 @@ bool SalePredictor::is_hit(const Sale& sale, const Failure& failure) const {
 bool SalePredictor::is_known_safe(const Sale& sale, std::size_t failure_index) const {
   const FailureRecord& record = records_[failure_index];
   return record.is_safe == true && !record.has_hit_sale &&
-         std::ranges::none_of(sale.assignments, [&](const TunnelAssignment& assignment) {
-           return std::ranges::any_of(assignment.edges,
-                                      [&](EdgeIndex edge) { return record.is_edge_used[edge]; });
-         });
+         !has_edge(sale, [&](EdgeIndex edge) { return record.is_edge_used[edge]; });
 }
 
 FailurePrediction SalePredictor::predict_with_sale(CutPredictor& predictor, const Sale& sale,

@@ -35,10 +35,12 @@ ReportedNetwork read_backup_network(const PlanningOptions& options, RouterErrors
   for (TunnelRow& row : backup.tunnels.rows) {
     auto& [name, head_end, spec] = row.request;
     std::vector<std::string> path = std::move(backup.paths[{head_end, name}]);
+    std::vector<std::string> standby_path = std::move(backup.standby_paths[{head_end, name}]);
     state.tunnels.push_back({.name = std::move(name),
                              .head_end = std::move(head_end),
                              .spec = std::move(spec),
-                             .path = std::move(path)});
+                             .path = std::move(path),
+                             .standby_path = std::move(standby_path)});
   }
   return state;
 }

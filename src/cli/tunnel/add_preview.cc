@@ -73,6 +73,7 @@ Json predict_effects(Application& application, std::vector<TunnelView> direction
 
 void print_preview(const Json& preview) {
   print_fields(preview, {{"Path", "/path"},
+                         {"Standby path", "/standby_path"},
                          {"Metric", "/metric"},
                          {"Path delay", "/path_delay_us"},
                          {"Needs preemption", "/needs_preemption"}});
@@ -105,6 +106,7 @@ ExitStatus preview_addition(Application& application, std::vector<TunnelView> di
     const CommandResult result =
         require_value(submit_command(application, view.head_end, PreviewTunnel{view.name, view.spec}));
     view.path = std::get<PathPreview>(result).path;
+    view.standby_path = std::get<PathPreview>(result).standby_path;
     needs_preemption |= std::get<PathPreview>(result).needs_preemption;
     previews.push_back(encode_reply(result));
   }

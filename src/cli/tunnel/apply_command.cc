@@ -180,6 +180,7 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
   options.changes.is_backup = std::filesystem::is_directory(options.path, ignored);
   BackupRequests input = read_input(options);
   options.changes.paths = std::move(input.paths);
+  options.changes.standby_paths = std::move(input.standby_paths);
   RouterErrors unanswered;
   // A plain table concerns only its own head-ends, so the inventory may lack other routers.
   const bool covers_network = options.changes.prunes || options.changes.is_backup;

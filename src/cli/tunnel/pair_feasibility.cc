@@ -18,9 +18,9 @@ std::vector<bool> check_pair_feasibility(const ReportedNetwork& network, std::sp
   const auto has_paths = [&](const TunnelView& first_view, const TunnelView& second_view) {
     const TunnelIndex first = model.find_tunnel(first_view.head_end, first_view.name).value();
     const TunnelIndex second = model.find_tunnel(second_view.head_end, second_view.name).value();
-    const std::array present_paths{std::pair(first, model.get_tunnels()[first].edges),
-                                   std::pair(second, model.get_tunnels()[second].edges)};
-    for (const auto& [index, edges] : present_paths) {
+    const std::array present_paths{std::pair(first, model.get_tunnels()[first]),
+                                   std::pair(second, model.get_tunnels()[second])};
+    for (const auto& [index, tunnel] : present_paths) {
       model.set_path(index, {});
     }
     const ModelTunnel first_request = model.resolve_request(first, first_view);
@@ -35,8 +35,8 @@ std::vector<bool> check_pair_feasibility(const ReportedNetwork& network, std::sp
         std::max(first_view.spec.constraints.diversity, second_view.spec.constraints.diversity);
     const bool has_pair =
         find_diverse_pair(finder, view, first_query.get(), second_query.get(), diversity).has_value();
-    for (const auto& [index, edges] : present_paths) {
-      model.set_path(index, edges);
+    for (const auto& [index, tunnel] : present_paths) {
+      model.set_path(index, tunnel.edges, tunnel.standby_edges);
     }
     return has_pair;
   };

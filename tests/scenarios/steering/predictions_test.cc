@@ -461,6 +461,8 @@ TEST_F(ChangePredictions, PassMovesThatEachNeedWhatTheLastHasFreed) {
 // Below this seed it has six routers, and each trial concerns the link ab. From it on, the size, the SRLGs,
 // the constraints, an earlier drain and the kind of each cut, drain and change vary too.
 constexpr unsigned kFirstVariedSeed = 1'000'000;
+// From this seed on, some tunnels are protected, and some pairs are node-diverse.
+constexpr unsigned kFirstProtectedSeed = 19'700'000;
 
 class RandomTrial : public ChangePredictions {
  public:
@@ -520,7 +522,8 @@ class RandomTrial : public ChangePredictions {
     set_drain(target, true);
     run_for(10s);
     for (const TunnelView& tunnel : read_state().tunnels) {
-      if (std::ranges::find_first_of(tunnel.path, drain.links) != tunnel.path.end()) {
+      if (std::ranges::find_first_of(tunnel.path, drain.links) != tunnel.path.end() ||
+          std::ranges::find_first_of(tunnel.standby_path, drain.links) != tunnel.standby_path.end()) {
         drain.tunnels.insert(tunnel.name);
       }
     }
@@ -609,12 +612,19 @@ class RandomTrial : public ChangePredictions {
                       .bandwidth_mbps = 100 + draw_number(500),
                       .priority = static_cast<Priority>(4 + draw_number(4)),
                       .constraints = draw_constraints(head_end)};
+      if (seed_ >= kFirstProtectedSeed && draw_number(3) == 0) {
+        spec.protection = Protection::kStandby;
+      }
       if (put_tunnel(get_router_name(head_end) + "/" + name, spec) && draw_number(4) == 0) {
         if (draw_variation(2)) {
           spec.bandwidth_mbps = 100 + draw_number(500);
           spec.priority = static_cast<Priority>(4 + draw_number(4));
         }
         spec.constraints = {.diverse_from = name};
+        spec.protection = Protection::kNone;
+        if (seed_ >= kFirstProtectedSeed && draw_number(2) == 0) {
+          spec.constraints.diversity = Diversity::kNode;
+        }
         std::ignore = put_tunnel(get_router_name(head_end) + "/" + name + "-backup", spec);
       }
     }
@@ -757,6 +767,11 @@ TEST_P(RandomPredictions, DefiniteAnswersAreRightAndFrequent) {
 
 TEST_P(RandomPredictions, DefiniteAnswersForVariedNetworksAreRightAndFrequent) {
   check_seeds(kFirstVariedSeed);
+}
+
+TEST_P(RandomPredictions, DefiniteAnswersWithStandbysAreRightAndFrequent) {
+  const char* offset = std::getenv("POMONA_FIRST_SEED");
+  check_seeds(kFirstProtectedSeed + (offset != nullptr ? static_cast<unsigned>(std::stoul(offset)) : 0));
 }
 
 // A change takes the longest, so its 150 seeds are three cases that can run in parallel.

@@ -137,8 +137,8 @@ TEST_F(Sales, ASaleNamesItsVictims) {
   EXPECT_TRUE(get_tunnel("a/small").is_up);
 }
 
-// Five to eight routers with SRLGs, loads, four priorities, constraints and diverse pairs. A seed determines
-// the state, so each failure gets a network of its own.
+// Five to eight routers with SRLGs, loads, four priorities, constraints, standbys and diverse pairs. A seed
+// determines the state, so each failure gets a network of its own.
 class SaleTrial : public Sales {
  public:
   explicit SaleTrial(unsigned seed) : random_(seed) {
@@ -149,8 +149,11 @@ class SaleTrial : public Sales {
       auto [head_end, spec] = draw_request(max_mbps);
       spec.constraints = draw_constraints();
       const std::string name = "t" + std::to_string(index);
+      spec.protection = seed % 3 == 1 && index % 3 == 0 ? Protection::kStandby : Protection::kNone;
       if (put_tunnel(head_end + "/" + name, spec) && draw_number(10) == 0) {
-        spec.constraints = {.diverse_from = name};
+        spec.protection = Protection::kNone;
+        spec.constraints = {.diverse_from = name,
+                            .diversity = seed % 3 == 1 ? Diversity::kNode : Diversity::kLink};
         std::ignore = put_tunnel(head_end + "/" + name + "-backup", spec);
       }
     }

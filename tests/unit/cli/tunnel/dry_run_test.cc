@@ -255,6 +255,9 @@ TEST_F(DryRuns, RestoreReleasesTheTunnelThatWasDownInTheBackup) {
   EXPECT_TRUE(get_tunnel("a/first").is_up);
 }
 
+// From this seed on, some tunnels are protected.
+constexpr unsigned kFirstProtectedSeed = 19'700'000;
+
 // A nearly full network with pairs, constraints and down tunnels, and a table that changes much of it.
 class RandomTableTrial : public DryRuns {
  public:
@@ -335,6 +338,9 @@ class RandomTableTrial : public DryRuns {
          .priority = static_cast<Priority>(5 + draw_number(3)),
          .constraints = draw_constraints(head_end)}};
     tunnel.spec.constraints.diverse_from = partner != nullptr ? partner->name : "";
+    if (seed_ >= kFirstProtectedSeed && partner == nullptr && draw_chance(3)) {
+      tunnel.spec.protection = Protection::kStandby;
+    }
     return tunnel;
   }
 
@@ -452,6 +458,18 @@ TEST_P(RandomDryRuns, CertainVerdictsAreRightAndFrequent) {
     EXPECT_LT(total.uncertain_count, total.submitted_count / 3);
     EXPECT_GT(total.certain_failure_count, total.submitted_count / 20);
   }
+}
+
+TEST_P(RandomDryRuns, CertainVerdictsWithStandbysAreRight) {
+  constexpr unsigned kSeedCount = 15;
+  std::size_t certain_count = 0;
+  for (unsigned index = 0; index < kSeedCount; ++index) {
+    const unsigned seed = kFirstProtectedSeed + (GetParam() * kSeedCount) + index;
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    const Comparison comparison = RandomTableTrial(seed, /*scale=*/1).run_trial();
+    certain_count += comparison.submitted_count - comparison.uncertain_count;
+  }
+  EXPECT_GT(certain_count, 2 * kSeedCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Quarters, RandomDryRuns, testing::Range(0U, 4U));

@@ -1,0 +1,127 @@
+// The part of HeadEndModel for protected tunnels. It follows core/tunnels/path_selector_standby.cc.
+#include <algorithm>
+
+#include "core/paths/edge_filter.h"
+#include "core/paths/path_check.h"
+#include "prediction/head_end_model.h"
+
+namespace pomona {
+
+void HeadEndModel::release_lost_paths(TunnelIndex index, const std::function<bool(EdgeIndex)>& is_lost) {
+  const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  const bool has_lost_active = std::ranges::any_of(tunnel.edges, is_lost);
+  const bool has_lost_standby = std::ranges::any_of(tunnel.standby_edges, is_lost);
+  if (has_lost_active && has_lost_standby) {
+    set_path(index, {});
+  } else if (has_lost_active || has_lost_standby) {
+    set_path(index, has_lost_active ? tunnel.standby_edges : tunnel.edges);
+  }
+}
+
+// Only a decrease of a tunnel that already lacks its standby needs none.
+bool HeadEndModel::needs_pair(const ModelSetup& setup) const {
+  if (setup.kind != SetupKind::kRequest || !get_request(setup).is_protected()) {
+    return false;
+  }
+  const ModelTunnel& tunnel = model_.get_tunnels()[setup.index];
+  TunnelSpec spec = get_request(setup).view->spec;
+  return !tunnel.lacks_standby() ||
+         std::exchange(spec.bandwidth_mbps, tunnel.view->spec.bandwidth_mbps) >=
+             tunnel.view->spec.bandwidth_mbps ||
+         needs_new_lsp(std::move(spec), tunnel.view->spec);
+}
+
+bool HeadEndModel::set_up_pair(const ModelSetup& setup, AdmissionLevel level) {
+  ModelQuery query(model_, setup.index, get_request(setup));
+  const std::optional<ProtectedPair> pair =
+      choose_pair(setup.index, complete_query(query, setup, level), /*keeps_active=*/true,
+                  [](const ProtectedPair& /*pair*/) { return true; });
+  return pair &&
+         signal_paths(setup, pair->active.edges, pair->standby.edges, level == AdmissionLevel::kPreempt);
+}
+
+bool HeadEndModel::build_standby(TunnelIndex index) {
+  return set_up_pair({index, SetupKind::kStandbyBuild}, AdmissionLevel::kUnreservedOnly);
+}
+
+std::optional<ProtectedPair> HeadEndModel::choose_pair(
+    TunnelIndex index, PathQuery query, bool keeps_active,
+    const std::function<bool(const ProtectedPair&)>& is_acceptable) {
+  const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  const std::vector<EdgeIndex>& kept_edges = keeps_active ? tunnel.edges : tunnel.standby_edges;
+  const auto search_pair = [&]() -> std::optional<ProtectedPair> {
+    if (!kept_edges.empty() && !check_path(view_, query, kept_edges)) {
+      const Path kept = describe_path(view_, query, kept_edges);
+      if (keeps_active && !tunnel.standby_edges.empty() && !check_path(view_, query, tunnel.standby_edges)) {
+        if (ProtectedPair pair{kept, describe_path(view_, query, tunnel.standby_edges)};
+            is_acceptable(pair)) {
+          return pair;
+        }
+      }
+      if (const std::optional<Path> other = find_disjoint_path(finder_, view_, query, kept_edges)) {
+        if (ProtectedPair pair{keeps_active ? kept : *other, keeps_active ? *other : kept};
+            is_acceptable(pair)) {
+          return pair;
+        }
+      }
+    }
+    std::optional<ProtectedPair> pair = find_protected_pair(finder_, view_, query);
+    return pair && is_acceptable(*pair) ? pair : std::nullopt;
+  };
+  std::optional<ProtectedPair> pair = search_pair();
+  if (!pair) {
+    blocked_tunnels_.insert(index);
+  }
+  // Ties, stale databases and refused Paths lead to other pairs.
+  Exclusions exclusions(query.excluded_edges.begin(), query.excluded_edges.end());
+  for (std::uint32_t count = draw_exclusion_count(); pair && count > 0; --count) {
+    exclude_random_edge((count % 2 == 0 ? pair->active : pair->standby).edges, exclusions, query);
+    if (std::optional<ProtectedPair> other = tunnel.holds(exclusions.back()) ? std::nullopt : search_pair()) {
+      pair = std::move(other);
+    } else {
+      exclusions.pop_back();
+      query.excluded_edges = exclusions;
+    }
+  }
+  return pair;
+}
+
+bool HeadEndModel::move_pair(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave) {
+  const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  const SetupPolicy& policy = get_setup_policy(kind);
+  const bool leaves_drains = policy.drain_use == DrainUse::kFewerDrains;
+  const std::vector<EdgeIndex> excluded_edges =
+      leaves_drains ? list_other_drained_edges(view_.get_graph(), tunnel.list_held_edges())
+                    : std::vector(edges_to_leave.begin(), edges_to_leave.end());
+  ModelQuery model_query(model_, index);
+  PathQuery& query =
+      complete_query(model_query, {index, kind},
+                     policy.admission == PathAdmission::kUncongested ? AdmissionLevel::kUncongested
+                                                                     : AdmissionLevel::kUnreservedOnly);
+  query.excluded_edges = excluded_edges;
+  const auto count_drains = [this](std::span<const EdgeIndex> edges,
+                                   std::span<const EdgeIndex> standby_edges) {
+    return std::pair(model_.list_drained_edges(edges).size(),
+                     model_.list_drained_edges(standby_edges).size());
+  };
+  const auto drain_counts = count_drains(tunnel.edges, tunnel.standby_edges);
+  const auto is_acceptable = [&](const ProtectedPair& pair) {
+    const auto counts = count_drains(pair.active.edges, pair.standby.edges);
+    return leaves_drains ? counts < drain_counts
+                         : counts.first <= drain_counts.first &&
+                               (kind != SetupKind::kReoptimization ||
+                                pair.active.metric < describe_path(view_, query, tunnel.edges).metric);
+  };
+  const bool keeps_active = leaves_drains ? drain_counts.first == 0 : !check_path(view_, query, tunnel.edges);
+  if (const std::optional<ProtectedPair> pair = choose_pair(index, query, keeps_active, is_acceptable)) {
+    return signal_paths({index, kind}, pair->active.edges, pair->standby.edges);
+  }
+  if (kind == SetupKind::kConstraintMove && keeps_active) {
+    set_path(index, tunnel.edges);
+    return true;
+  }
+  return !keeps_active && (leaves_drains || kind == SetupKind::kConstraintMove) &&
+         move_active_path(index, kind, edges_to_leave);
+}
+
+}  // namespace pomona
