@@ -50,12 +50,35 @@ tl::expected<Admission, ReasonCode> HopLifecycle::reserve_link(LinkId link, cons
     displace_setups(link, path);
   }
   ReserveRequest request = make_reserve_request(path, path.victims.size());
+  const std::vector<TunnelId> victims = list_lost_victims(link, path, path.victims);
+  request.upstream_victims = victims;
   request.mode = mode;
   auto admission = ledger_.reserve(link, request);
   if (!admission && std::ranges::count(refusing_links_, link) == 0) {
     refusing_links_.push_back(link);
   }
   return admission;
+}
+
+std::vector<TunnelId> HopLifecycle::list_lost_victims(LinkId link, const PathMessage& path,
+                                                      std::span<const TunnelId> victims) const {
+  const LinkLedger* ledger = victims.empty() ? nullptr : ledger_.find_link(link);
+  if (ledger == nullptr) {
+    return {};
+  }
+  const auto is_other_link_of_path = [&](LinkId other) {
+    return other != link && std::ranges::count(path.explicit_route, other) > 0;
+  };
+  const auto is_lost = [&](LspId lsp) {
+    const Hop* hop = hops_.find(lsp);
+    return hop == nullptr || !hop->path.is_head_end_routed ||
+           std::ranges::any_of(hop->path.explicit_route, is_other_link_of_path);
+  };
+  std::vector<TunnelId> lost_victims;
+  std::ranges::copy_if(victims, std::back_inserter(lost_victims), [&](TunnelId victim) {
+    return std::ranges::any_of(ledger->get_lsps(victim), is_lost);
+  });
+  return lost_victims;
 }
 
 void HopLifecycle::displace_setups(LinkId link, const PathMessage& path) {

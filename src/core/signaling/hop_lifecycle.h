@@ -54,6 +54,10 @@ class HopLifecycle {
   // Admits the LSP of `path` on `link`.
   [[nodiscard]] tl::expected<Admission, ReasonCode> reserve_link(LinkId link, const PathMessage& path,
                                                                  ReserveMode mode);
+  // Returns those of `victims`, which `path` has on other links, that lose their LSP on `link` anyway. The
+  // victim there may be the other path of a protected tunnel.
+  [[nodiscard]] std::vector<TunnelId> list_lost_victims(LinkId link, const PathMessage& path,
+                                                        std::span<const TunnelId> victims) const;
   // Makes room on `link` for a tunnel that is down, if the setups that it may displace hold enough.
   void displace_setups(LinkId link, const PathMessage& path);
   [[nodiscard]] const ContentionTable& get_contention() const { return contention_; }

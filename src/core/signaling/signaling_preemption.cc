@@ -77,9 +77,13 @@ void Signaling::handle_message(VictimListMessage list, LinkId link) {
 // Every link has admitted the LSP, so only now do the victims learn of the claim.
 void Signaling::decide_claim(Hop& hop) {
   Claim& claim = *hop.find_claim();
-  const std::vector<TunnelId> downstream_victims(claim.downstream_victims.begin(),
-                                                 claim.downstream_victims.end());
+  const std::vector<TunnelId> downstream_victims = lifecycle_.list_lost_victims(
+      hop.get_out_link(), hop.path,
+      std::vector(claim.downstream_victims.begin(), claim.downstream_victims.end()));
   ReserveRequest request = make_reserve_request(hop.path, claim.upstream_victim_count);
+  const std::vector<TunnelId> upstream_victims =
+      lifecycle_.list_lost_victims(hop.get_out_link(), hop.path, request.upstream_victims);
+  request.upstream_victims = upstream_victims;
   request.downstream_victims = downstream_victims;
   claim.state = ledger_.revise_claim(hop.get_out_link(), request);
   if (claim.state == ClaimState::kDeferred) {

@@ -147,6 +147,32 @@ TEST_F(StandbyPath, PreemptionOfEitherPathLeavesTheTunnelUp) {
   EXPECT_EQ(get_down_count("a/t"), 0);
 }
 
+TEST_F(StandbyPath, PreemptorOfOnePathDoesNotPreferTheOther) {
+  start_network({{"ab"}, {"bd"}, {"ac", 1000, 20}, {"cd", 1000, 20}, {"cb", 1000, 100}});
+  add_tunnel("a/t", make_protected_spec(500, 3));
+  add_tunnel("b/low", {.tail_end = "d", .bandwidth_mbps = 500, .constraints = {.max_hops = 1}});
+  add_tunnel("a/high",
+             {.tail_end = "c", .bandwidth_mbps = 500, .priority = 0, .constraints = {.max_hops = 1}});
+  const Constraints constraints{.explicit_hops = {{"c"}, {"b"}, {"d"}}};
+  const Reply reply =
+      put_tunnel("a/p", {.tail_end = "d", .bandwidth_mbps = 500, .priority = 0, .constraints = constraints});
+  EXPECT_THAT(get_tunnel_result(reply).victims, ElementsAre(TunnelName{"a", "t"}, TunnelName{"b", "low"}));
+  EXPECT_EQ(get_paths(), "ab bd |");
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
+TEST_F(StandbyPath, HistoryHasAnOutageOnlyForTheActivePath) {
+  start_three_paths();
+  add_tunnel("a/t", make_protected_spec());
+  cut_link("cd");
+  run_for(1s);
+  cut_link("bd");
+  run_for(100ms);
+  const std::vector<HistoryEntry> history = get_tunnel("a/t").history;
+  EXPECT_EQ(std::ranges::count(history, false, &HistoryEntry::is_up), 1);
+  EXPECT_THAT(history.back().message, HasSubstr("switched to the standby path"));
+}
+
 TEST_F(StandbyPath, RequestPreemptsForItsStandbyButARebuildDoesNot) {
   start_three_paths();
   for (const char* tunnel : {"c/low", "e/low"}) {

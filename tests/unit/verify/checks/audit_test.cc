@@ -68,6 +68,16 @@ TEST_F(AuditTest, FindsMissingAndLeakedReservations) {
                                        is_violation("leak", "ab from a"), is_violation("leak", "bd from b")));
 }
 
+TEST_F(AuditTest, FindsEachDefectOfAStandbyPath) {
+  get_tunnel().spec.protection = Protection::kStandby;
+  EXPECT_THAT(run_audit(), ElementsAre(is_violation("constraint", "no standby path, and no reason")));
+  get_tunnel().standby_path = {"ac", "cd"};
+  EXPECT_THAT(run_audit(), ElementsAre(is_violation("P3", "ac from a reserves 0"),
+                                       is_violation("P3", "cd from c reserves 0")));
+  get_tunnel().standby_path = get_tunnel().path;
+  EXPECT_THAT(run_audit(), Contains(is_violation("constraint", "its two paths share")));
+}
+
 TEST_F(AuditTest, FindsATunnelOverADownLink) {
   get_link(3, "bd").is_up = false;
   EXPECT_THAT(run_audit(), Contains(is_violation("P3", "bd from b is down")));

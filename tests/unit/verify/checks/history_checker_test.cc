@@ -164,6 +164,58 @@ TEST_F(OverbookingTest, ResumesItsSumsFromTheSnapshotAfterAGap) {
   EXPECT_THAT(finish_history(), ElementsAre(is_violation("P1", "sum to 800")));
 }
 
+class StandbyTest : public HistoryTest {
+ protected:
+  StandbyTest() {
+    for (const char* link : {"ab", "bd", "ac", "cd"}) {
+      set_reservation(link, 100);
+    }
+    report_paths({"ac", "cd"});
+  }
+
+  void report_paths(const std::vector<std::string>& standby_path) {
+    add_event(kRouterA, TunnelEvent{.name = "t",
+                                    .state = TunnelState::kUp,
+                                    .cause = ChangeCause::kStandby,
+                                    .bandwidth_mbps = 100,
+                                    .priority = 0,
+                                    .path = {"ab", "bd"},
+                                    .standby_path = standby_path});
+  }
+};
+
+TEST_F(StandbyTest, AcceptsALossThatIsReportedInTime) {
+  cut_link("cd");
+  report_paths({});
+  EXPECT_THAT(finish_history(), IsEmpty());
+}
+
+TEST_F(StandbyTest, FindsAStandbyOverAFailedLink) {
+  cut_link("cd");
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "the standby path of a/t is reported up")));
+}
+
+TEST_F(StandbyTest, FindsAStandbyWithoutItsReservation) {
+  set_reservation("cd", 0);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "cd from c reserves 0")));
+}
+
+TEST_F(StandbyTest, FindsAStandbyThatIsNotDiverse) {
+  report_paths({"ab", "bd"});
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("constraint", "is not a diverse path")));
+}
+
+TEST_F(StandbyTest, FindsALossWithoutACause) {
+  report_paths({});
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("liveness", "lost its standby path")));
+}
+
+TEST_F(StandbyTest, FindsAMissedSwitch) {
+  cut_link("bd");
+  report_down();
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("liveness", "went down despite its standby path")));
+}
+
 TEST_F(UpMeansUpTest, AcceptsMakeBeforeBreak) {
   bring_up();
   bring_up({"ac", "cd"});
