@@ -1,4 +1,5 @@
-// Times a round of bandwidth records at routers that take turns on one core, and so evict each other's data.
+// Times the way of a record through routers that take turns on one core, and so evict each other's data. An
+// item is one record at one router: parsed, installed, and serialized for one neighbor, as on a tree.
 #include <benchmark/benchmark.h>
 #include <fmt/core.h>
 
@@ -13,107 +14,167 @@ namespace pomona {
 namespace {
 
 constexpr int kReceiverCount = 19;
-constexpr std::size_t kBatchSize = 250;
+constexpr std::ptrdiff_t kBatchBytes = std::ptrdiff_t{32} * 1024;
 constexpr Mbps kCapacityMbps = 100'000;
 constexpr std::array kNeighborOffsets{1, -1, 7, -7, 31, -31, 97, -97};
 
+// Serialized RecordBatch messages.
+using Batches = std::vector<std::string>;
+
 std::string get_router_name(int index) {
-  return fmt::format("r{}", index);
+  return fmt::format("s{:03}-{}", index / 4, index % 4);
 }
 
-std::vector<int> make_shuffled_indexes(int count, std::mt19937_64& random) {
-  std::vector<int> indexes(count);
-  std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::shuffle(indexes, random);
-  return indexes;
-}
-
-std::string make_topology_body(int router, int router_count) {
+TopologyContent make_topology(int router, int router_count) {
   TopologyContent content{.router = get_router_name(router)};
   for (const int offset : kNeighborOffsets) {
     const int neighbor = (router + offset + router_count) % router_count;
+    const auto [first, second] = std::minmax(router, neighbor);
     content.links.push_back(
-        {.settings = {.name = fmt::format("l{}-{}", std::min(router, neighbor), std::max(router, neighbor)),
+        {.settings = {.name = fmt::format("{}_{}_0", get_router_name(first), get_router_name(second)),
                       .neighbor = get_router_name(neighbor),
                       .capacity_mbps = kCapacityMbps,
-                      .reservable_mbps = kCapacityMbps},
+                      .reservable_mbps = kCapacityMbps,
+                      .srlgs = {fmt::format("conduit-{}", first / 2)}},
          .adjacency_id = 1});
   }
-  return encode_topology(content);
+  return content;
 }
 
-struct Receiver {
-  Receiver(int router_count, std::mt19937_64& random) {
-    for (const int router : make_shuffled_indexes(router_count, random)) {
-      const auto installed =
-          database.install_record(RecordKind::kTopology, make_router_id(get_router_name(router)),
-                                  {.incarnation = 1}, make_topology_body(router, router_count), {});
-      POMONA_CHECK(installed, "{}", installed.error());
-    }
+// It receives on its first link, and relays on the second.
+struct RelayingRouter {
+  RelayingRouter(int index, int router_count) : database(make_router_id(get_router_name(index))) {
     for (std::uint64_t link = 0; link < kNeighborOffsets.size(); ++link) {
       synchronizer.add_neighbor(LinkId{link});
     }
+    originate_record(RecordKind::kTopology, index, encode_topology(make_topology(index, router_count)));
+  }
+
+  void originate_record(RecordKind kind, int router, const std::string& body) {
+    const auto installed = database.install_record(kind, make_router_id(get_router_name(router)),
+                                                   {1, ++sequence, compute_content_hash(body)}, body, {});
+    POMONA_CHECK(installed, "{}", installed.error());
+    synchronizer.flood_record(kind, *installed);
+  }
+
+  Batches take_batches(RecordKind kind) {
+    Batches batches;
+    for (SendQueue& queue = synchronizer.get_neighbors()[1].queues[kind]; queue.has_work();) {
+      wire::RecordBatch batch;
+      std::ptrdiff_t remaining_bytes = kBatchBytes;
+      queue.fill_batch(database, kind, batch, remaining_bytes);
+      batches.push_back(batch.SerializeAsString());
+    }
+    return batches;
+  }
+
+  void relay_batch(RecordKind kind, const std::string& bytes) {
+    wire::RecordBatch batch;
+    context.budget.begin_slice();
+    POMONA_CHECK(batch.ParseFromString(bytes) &&
+                     synchronizer.handle_batch(synchronizer.get_neighbors()[0], kind, batch),
+                 "a batch is invalid");
+    while (synchronizer.has_backlog()) {
+      context.budget.begin_slice();
+      POMONA_CHECK(synchronizer.process_backlog(), "a record is invalid");
+    }
+    database.take_graph_changes();
+    benchmark::DoNotOptimize(take_batches(kind));
   }
 
   Context context;
-  Database database{make_router_id(get_router_name(0))};
+  Database database;
   Synchronizer synchronizer{context, database};
+  std::uint64_t sequence = 0;
 };
 
-// Returns a new record of every router but the receiver.
-std::vector<wire::RecordBatch> make_round(const Graph& graph, std::uint64_t sequence,
-                                          std::mt19937_64& random) {
-  std::vector<wire::RecordBatch> batches;
-  for (const int node : make_shuffled_indexes(static_cast<int>(graph.get_nodes().size()), random)) {
-    if (graph.get_router_name(node) == get_router_name(0)) {
-      continue;
+// Router 0 issues the records of all routers but the receivers, which follow it.
+class BenchmarkNetwork {
+ public:
+  explicit BenchmarkNetwork(int router_count)
+      : router_count_(router_count), origins_(router_count - kReceiverCount - 1), source_(0, router_count) {
+    std::iota(origins_.begin(), origins_.end(), kReceiverCount + 1);
+    std::ranges::shuffle(origins_, random_);
+    contents_.resize(router_count, {.links = std::vector<LinkUsage>(kNeighborOffsets.size())});
+    for (int index = 1; index <= kReceiverCount; ++index) {
+      receivers_.emplace_back(index, router_count);
     }
-    BandwidthContent content{compute_layout_hash(graph, node),
-                             std::vector<LinkUsage>(kNeighborOffsets.size())};
-    for (LinkUsage& usage : content.links) {
-      for (std::size_t priority = 1; priority < kPriorityCount; priority += 2) {
-        usage.reserved_mbps[priority] = static_cast<Mbps>(random() % (kCapacityMbps / 5));
-      }
-    }
-    if (batches.empty() || batches.back().bodies_size() == kBatchSize) {
-      batches.emplace_back();
-    }
-    wire::RecordHeaders& headers = *batches.back().mutable_records();
-    headers.add_origins(to_integer(graph.get_node(node).id));
-    headers.add_incarnations(1);
-    headers.add_sequences(sequence);
-    batches.back().add_bodies(encode_bandwidth(content));
   }
-  return batches;
-}
 
-// An item is one record at one receiver. It includes the digests of the five keepalive ticks in a round.
-void install_bandwidth_round(benchmark::State& state) {
-  const auto router_count = static_cast<int>(state.range(0));
-  std::mt19937_64 random(1);
-  std::deque<Receiver> receivers;
-  for (int index = 0; index < kReceiverCount; ++index) {
-    receivers.emplace_back(router_count, random);
+  Batches make_topology_batches() {
+    for (const int router : origins_) {
+      source_.originate_record(RecordKind::kTopology, router,
+                               encode_topology(make_topology(router, router_count_)));
+    }
+    return source_.take_batches(RecordKind::kTopology);
   }
-  for (std::uint64_t sequence = 1; state.KeepRunning(); ++sequence) {
-    state.PauseTiming();
-    const auto batches = make_round(receivers.front().database.get_graph(), sequence, random);
-    state.ResumeTiming();
-    for (std::size_t index = 0; index < batches.size(); ++index) {
-      for (Receiver& receiver : receivers) {
-        const auto result = receiver.synchronizer.handle_batch(receiver.synchronizer.get_neighbors().front(),
-                                                               RecordKind::kBandwidth, batches[index]);
-        POMONA_CHECK(result, "{}", result.error());
-        if (index % (batches.size() / 5 + 1) == 0) {
-          benchmark::DoNotOptimize(receiver.database.get_combined_digest());
+
+  // Each router changes the reservations of its first `link_count` links.
+  Batches make_bandwidth_batches(std::size_t link_count) {
+    const Graph& graph = source_.database.get_graph();
+    for (const int router : origins_) {
+      BandwidthContent& content = contents_[router];
+      content.layout_hash =
+          compute_layout_hash(graph, graph.find_node(make_router_id(get_router_name(router))));
+      for (LinkUsage& usage : std::span(content.links).first(link_count)) {
+        for (std::size_t priority = 1; priority < kPriorityCount; priority += 2) {
+          usage.reserved_mbps[priority] = static_cast<Mbps>(random_() % (kCapacityMbps / 5));
         }
       }
+      source_.originate_record(RecordKind::kBandwidth, router, encode_bandwidth(content));
+    }
+    return source_.take_batches(RecordKind::kBandwidth);
+  }
+
+  void deliver_batches(RecordKind kind, const Batches& batches) {
+    for (const std::string& batch : batches) {
+      for (RelayingRouter& receiver : receivers_) {
+        receiver.relay_batch(kind, batch);
+      }
     }
   }
-  state.SetItemsProcessed(state.iterations() * kReceiverCount * (router_count - 1));
+
+  [[nodiscard]] std::int64_t get_item_count() const { return kReceiverCount * std::ssize(origins_); }
+
+ private:
+  int router_count_;
+  std::mt19937_64 random_{1};
+  std::vector<int> origins_;
+  std::vector<BandwidthContent> contents_;  // By router.
+  RelayingRouter source_;
+  std::deque<RelayingRouter> receivers_;
+};
+
+// The arguments are the number of routers, and how many links of each change.
+void relay_bandwidth_round(benchmark::State& state) {
+  BenchmarkNetwork network(static_cast<int>(state.range(0)));
+  network.deliver_batches(RecordKind::kTopology, network.make_topology_batches());
+  network.deliver_batches(RecordKind::kBandwidth, network.make_bandwidth_batches(kNeighborOffsets.size()));
+  while (state.KeepRunning()) {
+    state.PauseTiming();
+    const Batches batches = network.make_bandwidth_batches(state.range(1));
+    state.ResumeTiming();
+    network.deliver_batches(RecordKind::kBandwidth, batches);
+  }
+  state.SetItemsProcessed(state.iterations() * network.get_item_count());
 }
 
-BENCHMARK(install_bandwidth_round)->Arg(600)->Arg(6000)->Unit(benchmark::kMillisecond)->Iterations(20);
+void load_topology(benchmark::State& state) {
+  std::optional<BenchmarkNetwork> network;
+  while (state.KeepRunning()) {
+    state.PauseTiming();
+    const Batches batches = network.emplace(static_cast<int>(state.range(0))).make_topology_batches();
+    state.ResumeTiming();
+    network->deliver_batches(RecordKind::kTopology, batches);
+    state.SetItemsProcessed(state.items_processed() + network->get_item_count());
+  }
+}
+
+BENCHMARK(relay_bandwidth_round)
+    ->ArgsProduct({{600, 6000}, {1, kNeighborOffsets.size()}})
+    ->Unit(benchmark::kMillisecond)
+    ->Iterations(20);
+BENCHMARK(load_topology)->Arg(600)->Arg(6000)->Unit(benchmark::kMillisecond)->Iterations(3);
 
 }  // namespace
 }  // namespace pomona
