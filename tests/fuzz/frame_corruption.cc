@@ -112,6 +112,10 @@ class FrameWalker {
 
   void walk_bytes_field(Message& message, const FieldDescriptor* field, const Descriptor* type) {
     const auto& reflection = *message.GetReflection();
+    if (field->name() == "bodies") {
+      walk_bodies(message, field, type);
+      return;
+    }
     if (!field->is_repeated()) {
       reflection.SetString(&message, field, walk_bytes(type, reflection.GetString(message, field)));
       return;
@@ -120,6 +124,21 @@ class FrameWalker {
     for (int index = 0; index < list.size(); ++index) {
       list.Set(index, walk_bytes(type, list.Get(index)));
     }
+  }
+
+  void walk_bodies(Message& batch, const FieldDescriptor* field, const Descriptor* type) {
+    const auto& reflection = *batch.GetReflection();
+    const auto sizes = reflection.GetMutableRepeatedFieldRef<std::uint32_t>(
+        &batch, batch.GetDescriptor()->FindFieldByName("body_sizes"));
+    std::string remaining_bodies = reflection.GetString(batch, field);
+    std::string walked_bodies;
+    for (int index = 0; index < sizes.size(); ++index) {
+      const std::string body = walk_bytes(type, remaining_bodies.substr(0, sizes.Get(index)));
+      remaining_bodies.erase(0, sizes.Get(index));
+      sizes.Set(index, static_cast<std::uint32_t>(body.size()));
+      walked_bodies += body;
+    }
+    reflection.SetString(&batch, field, walked_bodies);
   }
 
   WireSchema& schema_;

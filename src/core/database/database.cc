@@ -35,7 +35,7 @@ void subtract_digests(const Origin& origin, PerKind<std::uint64_t>& digests) {
 }
 
 // Plain assignment would double the capacity whenever a record grows by one byte.
-void assign_body(std::string& target, const std::string& body) {
+void assign_body(std::string& target, std::string_view body) {
   if (body.size() <= target.capacity()) {
     target = body;
   } else {
@@ -47,7 +47,7 @@ void assign_body(std::string& target, const std::string& body) {
 
 tl::expected<InstalledRecord, std::string> Database::install_record(RecordKind kind, RouterId router,
                                                                     RecordVersion version,
-                                                                    const std::string& body, UnixTime now) {
+                                                                    std::string_view body, UnixTime now) {
   const std::uint64_t routing_version = graph_.get_routing_version();
   const std::size_t lost_edge_count = graph_.get_changes().lost_edges.size();
   const std::size_t gained_edge_count = graph_.get_changes().gained_edges.size();
@@ -204,7 +204,7 @@ DatabaseView Database::make_view() {
 // After a restart with an empty disk and a wrong clock, an earlier boot can have the higher incarnation. Only
 // the neighbors can tell which boot is running.
 tl::expected<OriginIndex, std::string> Database::apply_topology(RouterId router, std::uint64_t incarnation,
-                                                                const std::string& body) {
+                                                                std::string_view body) {
   const auto decoded = decoder_.decode_topology(body);
   if (!decoded) {
     return tl::unexpected(decoded.error());
@@ -295,7 +295,7 @@ void Database::set_topology(Origin& origin, const TopologyContent& content) {
   }
 }
 
-tl::expected<OriginIndex, std::string> Database::apply_bandwidth(RouterId router, const std::string& body) {
+tl::expected<OriginIndex, std::string> Database::apply_bandwidth(RouterId router, std::string_view body) {
   return decoder_.decode_bandwidth(body).map([&](const BandwidthContent* content) {
     const OriginIndex index = find_or_add_origin(router);
     if (origins_[index].node != kNoNode) {

@@ -45,7 +45,7 @@ class Database {
 
   // Replaces the record of `router`. The caller has compared versions. An invalid body changes nothing.
   tl::expected<InstalledRecord, std::string> install_record(RecordKind kind, RouterId router,
-                                                            RecordVersion version, const std::string& body,
+                                                            RecordVersion version, std::string_view body,
                                                             UnixTime now);
   // Starts loading what install_record reads for at most kMaxPrefetchCount router IDs. One install is a chain
   // of six dependent cache misses; this overlaps the chains.
@@ -96,7 +96,7 @@ class Database {
   };
 
   tl::expected<OriginIndex, std::string> apply_topology(RouterId router, std::uint64_t incarnation,
-                                                        const std::string& body);
+                                                        std::string_view body);
   void set_topology(Origin& origin, const TopologyContent& content);
   // Whether the neighbors of `node` confirm an adjacency that the graph shows, and none of `content`.
   [[nodiscard]] bool is_contradicted(NodeIndex node, const TopologyContent& content) const;
@@ -105,7 +105,7 @@ class Database {
   // neighbors.
   void apply_deferred_topologies(std::vector<NodeIndex> nodes);
   [[nodiscard]] const std::string& get_applied_body(const Origin& origin) const;
-  tl::expected<OriginIndex, std::string> apply_bandwidth(RouterId router, const std::string& body);
+  tl::expected<OriginIndex, std::string> apply_bandwidth(RouterId router, std::string_view body);
   void set_advertised_drains(NodeIndex node, const std::vector<DrainId>& drains);
   void set_usage(NodeIndex node, const BandwidthContent& content);
   OriginIndex find_or_add_origin(RouterId router);

@@ -51,11 +51,11 @@ void decode_link(const wire::TopologyLink& message, AdvertisedLink& link) {
   link.measured_delay = std::min(Duration(message.measured_delay_us()), kFailureReportDeadline);
 }
 
-ErrorMessage parse_body(const std::string& body, google::protobuf::MessageLite& message) {
+ErrorMessage parse_body(std::string_view body, google::protobuf::MessageLite& message) {
   if (ErrorMessage error = find_range_error("size in bytes", std::ssize(body), 0, kMaxTopologyRecordBytes)) {
     return error;
   }
-  return message.ParseFromString(body) ? std::nullopt : ErrorMessage("the body does not parse");
+  return message.ParseFromArray(body.data(), static_cast<int>(body.size())) ? std::nullopt : ErrorMessage("the body does not parse");
 }
 
 ErrorMessage find_link_count_error(int link_count) {
@@ -171,7 +171,7 @@ std::string encode_bandwidth(const BandwidthContent& content) {
   return message.SerializeAsString();
 }
 
-tl::expected<const TopologyContent*, std::string> RecordDecoder::decode_topology(const std::string& body) {
+tl::expected<const TopologyContent*, std::string> RecordDecoder::decode_topology(std::string_view body) {
   if (ErrorMessage error = parse_body(body, topology_message_)) {
     return tl::unexpected(*error);
   }
@@ -205,7 +205,7 @@ tl::expected<const TopologyContent*, std::string> RecordDecoder::decode_topology
   return &topology_;
 }
 
-tl::expected<const BandwidthContent*, std::string> RecordDecoder::decode_bandwidth(const std::string& body) {
+tl::expected<const BandwidthContent*, std::string> RecordDecoder::decode_bandwidth(std::string_view body) {
   if (ErrorMessage error = parse_body(body, bandwidth_message_)) {
     return tl::unexpected(*error);
   }

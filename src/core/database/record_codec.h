@@ -50,8 +50,8 @@ std::string encode_bandwidth(const BandwidthContent& content);
 // Reuses its buffers from record to record. A result is valid until the next call for the same kind.
 class RecordDecoder {
  public:
-  tl::expected<const TopologyContent*, std::string> decode_topology(const std::string& body);
-  tl::expected<const BandwidthContent*, std::string> decode_bandwidth(const std::string& body);
+  tl::expected<const TopologyContent*, std::string> decode_topology(std::string_view body);
+  tl::expected<const BandwidthContent*, std::string> decode_bandwidth(std::string_view body);
 
  private:
   wire::TopologyRecord topology_message_;

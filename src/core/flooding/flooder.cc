@@ -297,8 +297,8 @@ void Flooder::fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::Reco
                          std::ptrdiff_t& remaining_bytes) {
   neighbor.queues[kind].fill_batch(database_, kind, batch, remaining_bytes);
   neighbor.is_flush_due[kind] = neighbor.queues[kind].has_work();
-  counters_.copy_counts[kind] += batch.bodies_size();
-  context_.budget.charge(kEntryUnits * (batch.bodies_size() + batch.content_hashes_size()));
+  counters_.copy_counts[kind] += batch.body_sizes_size();
+  context_.budget.charge(kEntryUnits * (batch.body_sizes_size() + batch.content_hashes_size()));
   counters_.announcement_count += batch.content_hashes_size();
 }
 

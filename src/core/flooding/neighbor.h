@@ -9,11 +9,17 @@
 
 namespace pomona {
 
+// How much of a batch has been applied.
+struct BatchPosition {
+  int index = 0;  // Counts the records, and then the announcements.
+  std::size_t body_offset = 0;
+};
+
 // A batch that did not fit in the work budget of the slice in which it arrived.
 struct UnfinishedBatch {
   RecordKind kind{};
   wire::RecordBatch batch;
-  int next_index = 0;  // Counts the records, and then the announcements.
+  BatchPosition position;
 };
 
 // The flooding state of one adjacency, which ends with it.

@@ -13,6 +13,12 @@ void add_header(wire::RecordHeaders& headers, RouterId router, const RecordVersi
 
 }  // namespace
 
+void add_record(wire::RecordBatch& batch, RouterId router, const RecordVersion& version, std::string_view body) {
+  add_header(*batch.mutable_records(), router, version);
+  batch.add_body_sizes(static_cast<std::uint32_t>(body.size()));
+  batch.mutable_bodies()->append(body);
+}
+
 void add_announcement(wire::RecordBatch& batch, RouterId router, const RecordVersion& version) {
   add_header(*batch.mutable_announcements(), router, version);
   batch.add_content_hashes(version.content_hash);
@@ -40,7 +46,7 @@ bool SendQueue::has_synchronization() const {
 
 void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::RecordBatch& batch,
                            std::ptrdiff_t& remaining_bytes) {
-  const auto add_record = [&](OriginIndex index, bool has_body) {
+  const auto add_entry = [&](OriginIndex index, bool has_body) {
     const Origin& origin = database.get_origins()[index];
     const Record& record = origin.records[kind];
     pending_.erase(index);
@@ -48,8 +54,7 @@ void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::Reco
       return true;  // The record aged out while it was queued.
     }
     if (has_body) {
-      add_header(*batch.mutable_records(), origin.router, record.version);
-      batch.add_bodies(record.body);
+      add_record(batch, origin.router, record.version, record.body);
       required_.erase(index);
       remaining_bytes -= std::ssize(record.body);
     } else {
@@ -59,7 +64,7 @@ void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::Reco
     return remaining_bytes > 0;
   };
 
-  const auto add_pending_record = [&](OriginIndex index) { return add_record(index, !is_announcing_); };
+  const auto add_pending_record = [&](OriginIndex index) { return add_entry(index, !is_announcing_); };
 
   batch.set_requests_summary(std::exchange(requests_summary_, false));
   const bool is_pending_first = has_skipped_pending_ && remaining_bytes > 0;
@@ -72,7 +77,7 @@ void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::Reco
   }
   requests_.shrink_to_fit();
   if (remaining_bytes > 0) {
-    required_.drain([&](OriginIndex index) { return add_record(index, true); });
+    required_.drain([&](OriginIndex index) { return add_entry(index, true); });
   }
   has_skipped_pending_ = !is_pending_first && remaining_bytes <= 0 && !pending_.empty();
   if (remaining_bytes > 0) {

@@ -11,6 +11,7 @@ namespace pomona {
 // An upper bound of what a record's header or its announcement adds to a batch.
 inline constexpr std::ptrdiff_t kMaxHeaderBytes = 34;
 
+void add_record(wire::RecordBatch& batch, RouterId router, const RecordVersion& version, std::string_view body);
 void add_announcement(wire::RecordBatch& batch, RouterId router, const RecordVersion& version);
 
 class SendQueue {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "core/model/link_state_timing.h"
 
@@ -17,7 +18,7 @@ constexpr int kAnnouncementsPerStep = 128;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 20U;
 
 int count_entries(const wire::RecordBatch& batch) {
-  return batch.bodies_size() + batch.content_hashes_size();
+  return batch.body_sizes_size() + batch.content_hashes_size();
 }
 
 bool are_valid_headers(const wire::RecordHeaders& headers, int expected_count) {
@@ -74,8 +75,10 @@ void Synchronizer::flood_record(RecordKind kind, InstalledRecord record) {
 
 tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& neighbor, RecordKind kind,
                                                            const wire::RecordBatch& batch) {
-  if (!are_valid_headers(batch.records(), batch.bodies_size()) ||
-      !are_valid_headers(batch.announcements(), batch.content_hashes_size())) {
+  if (!are_valid_headers(batch.records(), batch.body_sizes_size()) ||
+      !are_valid_headers(batch.announcements(), batch.content_hashes_size()) ||
+      std::accumulate(batch.body_sizes().begin(), batch.body_sizes().end(), std::size_t{0}) !=
+          batch.bodies().size()) {
     return tl::unexpected(
         fmt::format("a {} batch has arrays of different lengths, or incarnation 0", get_enum_name(kind)));
   }
@@ -87,14 +90,14 @@ tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& nei
       neighbor.queues[kind].add_required(origin);
     }
   }
-  int next_index = 0;
+  BatchPosition position;
   while (neighbor.backlog.empty() && !context_.budget.is_exhausted()) {
-    if (auto result = run_batch_step(neighbor, kind, batch, next_index);
-        !result || next_index == count_entries(batch)) {
+    if (auto result = run_batch_step(neighbor, kind, batch, position);
+        !result || position.index == count_entries(batch)) {
       return result;
     }
   }
-  neighbor.backlog.push_back({kind, batch, next_index});
+  neighbor.backlog.push_back({kind, batch, position});
   neighbor.backlog_bytes += sizeof(UnfinishedBatch) + neighbor.backlog.back().batch.ByteSizeLong();
   tl::expected<void, std::string> result;
   while (result && neighbor.backlog_bytes > kMaxBacklogBytes) {
@@ -121,9 +124,9 @@ tl::expected<void, Synchronizer::BacklogError> Synchronizer::process_backlog() {
 }
 
 tl::expected<void, std::string> Synchronizer::run_backlog_step(FloodingNeighbor& neighbor) {
-  auto& [kind, batch, next_index] = neighbor.backlog.front();
-  auto result = run_batch_step(neighbor, kind, batch, next_index);
-  if (next_index == count_entries(batch)) {
+  auto& [kind, batch, position] = neighbor.backlog.front();
+  auto result = run_batch_step(neighbor, kind, batch, position);
+  if (position.index == count_entries(batch)) {
     neighbor.backlog_bytes -= sizeof(UnfinishedBatch) + batch.ByteSizeLong();
     neighbor.backlog.pop_front();
   }
@@ -132,15 +135,18 @@ tl::expected<void, std::string> Synchronizer::run_backlog_step(FloodingNeighbor&
 
 tl::expected<void, std::string> Synchronizer::run_batch_step(FloodingNeighbor& neighbor, RecordKind kind,
                                                              const wire::RecordBatch& batch,
-                                                             int& next_index) {
+                                                             BatchPosition& position) {
+  int& next_index = position.index;
   const int first_index = next_index;
-  if (next_index < batch.bodies_size()) {
+  if (next_index < batch.body_sizes_size()) {
     const int end_index =
-        std::min(batch.bodies_size(), next_index + static_cast<int>(Database::kMaxPrefetchCount));
-    const std::span routers(batch.records().origins().data(), batch.bodies_size());
+        std::min(batch.body_sizes_size(), next_index + static_cast<int>(Database::kMaxPrefetchCount));
+    const std::span routers(batch.records().origins().data(), batch.body_sizes_size());
     database_.prefetch_origins(kind, routers.subspan(next_index, end_index - next_index));
     for (; next_index < end_index; ++next_index) {
-      const std::string& body = batch.bodies(next_index);
+      const auto body =
+          std::string_view(batch.bodies()).substr(position.body_offset, batch.body_sizes(next_index));
+      position.body_offset += body.size();
       const RecordVersion version = get_version(batch.records(), next_index, compute_content_hash(body));
       if (auto result = handle_record(neighbor, kind, RouterId{routers[next_index]}, version, body);
           !result) {
@@ -149,7 +155,7 @@ tl::expected<void, std::string> Synchronizer::run_batch_step(FloodingNeighbor& n
     }
   } else {
     for (; next_index < std::min(count_entries(batch), first_index + kAnnouncementsPerStep); ++next_index) {
-      const int index = next_index - batch.bodies_size();
+      const int index = next_index - batch.body_sizes_size();
       handle_announcement(neighbor, kind, RouterId{batch.announcements().origins(index)},
                           get_version(batch.announcements(), index, batch.content_hashes(index)));
     }
@@ -198,7 +204,7 @@ std::optional<RecordVersion> Synchronizer::take_conflicting_version(RecordKind k
 // Follows RFC 2328 section 13, steps 5, 7 and 8, and section 13.4.
 tl::expected<void, std::string> Synchronizer::handle_record(FloodingNeighbor& neighbor, RecordKind kind,
                                                             RouterId router, RecordVersion version,
-                                                            const std::string& body) {
+                                                            std::string_view body) {
   const OriginIndex origin = database_.find_origin(router);
   const RecordVersion known_version = database_.get_record(kind, origin).version;
   if (version < known_version) {

@@ -62,12 +62,12 @@ class Synchronizer {
     std::optional<LinkId> other_link;  // Of the last other neighbor that has announced `version`.
   };
 
-  // Applies a few entries of `batch` from `next_index`, which it advances.
+  // Applies a few entries of `batch` from `position`, which it advances.
   tl::expected<void, std::string> run_batch_step(FloodingNeighbor& neighbor, RecordKind kind,
-                                                 const wire::RecordBatch& batch, int& next_index);
+                                                 const wire::RecordBatch& batch, BatchPosition& position);
   tl::expected<void, std::string> run_backlog_step(FloodingNeighbor& neighbor);
   tl::expected<void, std::string> handle_record(FloodingNeighbor& neighbor, RecordKind kind, RouterId router,
-                                                RecordVersion version, const std::string& body);
+                                                RecordVersion version, std::string_view body);
   void handle_announcement(FloodingNeighbor& neighbor, RecordKind kind, RouterId router,
                            RecordVersion version);
   void complete_request(RecordKind kind, RouterId router, RecordVersion version);

@@ -85,6 +85,8 @@ struct RouterSettings {
   bool is_replica_list_missing = false;
   Timers timers;
   FloodingPolicy flooding = FloodingPolicy::kTree;
+  // A network with more routers is large, and floods less: see docs/protocol/link-state.md. Tests lower it.
+  std::size_t max_small_network_size = 1000;
   RestorationPolicy restoration;
   std::size_t max_tunnels = 20'000;
   std::size_t max_change_bytes = std::size_t{1} << 20U;

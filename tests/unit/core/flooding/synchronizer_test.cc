@@ -27,6 +27,8 @@ struct TestRecord {
   std::uint64_t incarnation = 1;
   std::uint64_t sequence = 1;
   std::string body;
+
+  [[nodiscard]] RecordVersion get_version() const { return {incarnation, sequence, compute_content_hash(body)}; }
 };
 
 // Router "a", with two neighbors that send it the records of router "b".
@@ -47,15 +49,13 @@ struct Receiver {
 
   std::string send_record(LinkId link, const TestRecord& record) {
     wire::RecordBatch batch;
-    add_header(*batch.mutable_records(), record);
-    batch.add_bodies(record.body);
+    add_record(batch, make_router_id("b"), record.get_version(), record.body);
     return send_batch(link, batch, record.kind);
   }
 
   std::string send_announcement(LinkId link, const TestRecord& record) {
     wire::RecordBatch batch;
-    add_header(*batch.mutable_announcements(), record);
-    batch.add_content_hashes(compute_content_hash(record.body));
+    add_announcement(batch, make_router_id("b"), record.get_version());
     return send_batch(link, batch);
   }
 
@@ -64,12 +64,6 @@ struct Receiver {
     std::ptrdiff_t remaining_bytes = 10'000;
     synchronizer.find_neighbor(link)->queues.topology.fill_batch(database, kTopology, batch, remaining_bytes);
     return batch;
-  }
-
-  static void add_header(wire::RecordHeaders& headers, const TestRecord& record) {
-    headers.add_origins(to_integer(make_router_id("b")));
-    headers.add_incarnations(record.incarnation);
-    headers.add_sequences(record.sequence);
   }
 
   Context context;
@@ -114,11 +108,11 @@ class SynchronizerQueueTest : public testing::Test, protected Receiver {
 
 TEST_F(SynchronizerQueueTest, NewRecordGoesToEveryNeighborThatHasNotSentIt) {
   send_record(kFirstLink, first_version);
-  EXPECT_EQ(take_batch(kFirstLink).bodies_size(), 0);
-  EXPECT_EQ(take_batch(kSecondLink).bodies_size(), 1);
+  EXPECT_EQ(take_batch(kFirstLink).body_sizes_size(), 0);
+  EXPECT_EQ(take_batch(kSecondLink).body_sizes_size(), 1);
   send_record(kFirstLink, second_version);
   send_record(kSecondLink, second_version);
-  EXPECT_EQ(take_batch(kSecondLink).bodies_size(), 0);
+  EXPECT_EQ(take_batch(kSecondLink).body_sizes_size(), 0);
 }
 
 TEST_F(SynchronizerQueueTest, OlderRecordIsAnsweredWithNewer) {
@@ -168,8 +162,18 @@ TEST_F(SynchronizerQueueTest, InvalidBandwidthRecordChangesNothing) {
 
 TEST_F(SynchronizerQueueTest, RefusesArraysOfDifferentLengths) {
   wire::RecordBatch batch;
-  batch.add_bodies(first_version.body);
+  batch.set_bodies(first_version.body);
+  batch.add_body_sizes(first_version.body.size());
   EXPECT_THAT(send_batch(kFirstLink, batch), HasSubstr("different lengths"));
+}
+
+TEST_F(SynchronizerQueueTest, RefusesBodySizesThatDoNotAddUpToTheBodies) {
+  wire::RecordBatch batch;
+  add_record(batch, make_router_id("b"), first_version.get_version(), first_version.body);
+  for (const std::size_t size : {first_version.body.size() - 1, first_version.body.size() + 1}) {
+    batch.set_body_sizes(0, size);
+    EXPECT_THAT(send_batch(kFirstLink, batch), HasSubstr("different lengths"));
+  }
 }
 
 TEST(SynchronizerBacklogTest, LargeBatchIsAppliedInOrderOverSeveralSlices) {
@@ -179,8 +183,7 @@ TEST(SynchronizerBacklogTest, LargeBatchIsAppliedInOrderOverSeveralSlices) {
   wire::RecordBatch batch;
   batch.set_ends_summary(true);
   for (std::uint64_t sequence = 1; sequence <= kVersionCount; ++sequence) {
-    Receiver::add_header(*batch.mutable_records(), {.sequence = sequence});
-    batch.add_bodies(body);
+    add_record(batch, make_router_id("b"), {.incarnation = 1, .sequence = sequence}, body);
   }
   ASSERT_EQ(receiver.send_batch(kFirstLink, batch), "");
   ASSERT_EQ(receiver.send_record(kFirstLink, {.sequence = kVersionCount + 1, .body = "invalid"}), "");

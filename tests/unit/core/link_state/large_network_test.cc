@@ -2,7 +2,7 @@
 // router 1 sends.
 #include <gtest/gtest.h>
 
-#include "core/database/record_codec.h"
+#include "core/flooding/send_queue.h"
 #include "test_network.h"
 
 namespace pomona {
@@ -45,10 +45,8 @@ class LargeNetworkTest : public testing::Test {
 
   void add_records(wire::RecordBatch& batch) {
     for (int count = 0; count < kRecordsPerFrame && !unsent_records.empty(); ++count) {
-      batch.mutable_records()->add_origins(to_integer(make_router_id(unsent_records.back().router)));
-      batch.mutable_records()->add_incarnations(UINT64_MAX);
-      batch.mutable_records()->add_sequences(++sequence);
-      batch.add_bodies(encode_topology(unsent_records.back()));
+      add_record(batch, make_router_id(unsent_records.back().router),
+                 {.incarnation = UINT64_MAX, .sequence = ++sequence}, encode_topology(unsent_records.back()));
       unsent_records.pop_back();
     }
   }
