@@ -50,7 +50,6 @@ tl::expected<InstalledRecord, std::string> Database::install_record(RecordKind k
                                                                     std::string_view body, UnixTime now) {
   const std::uint64_t routing_version = graph_.get_routing_version();
   const std::size_t lost_edge_count = graph_.get_changes().lost_edges.size();
-  const std::size_t gained_edge_count = graph_.get_changes().gained_edges.size();
   const auto origin = kind == RecordKind::kTopology ? apply_topology(router, version.incarnation, body)
                                                     : apply_bandwidth(router, body);
   if (!origin) {
@@ -66,9 +65,6 @@ tl::expected<InstalledRecord, std::string> Database::install_record(RecordKind k
   changed_at_ = now;
   if (graph_.get_routing_version() != routing_version) {
     routing_changed_at_ = now;
-    reachability_.handle_changed_edges(std::span(graph_.get_changes().lost_edges).subspan(lost_edge_count));
-    reachability_.handle_changed_edges(
-        std::span(graph_.get_changes().gained_edges).subspan(gained_edge_count));
   }
   return InstalledRecord{.origin = *origin,
                          .is_withdrawal = graph_.get_changes().lost_edges.size() > lost_edge_count};
@@ -95,10 +91,10 @@ void Database::prefetch_origins(RecordKind kind, std::span<const std::uint64_t> 
 }
 
 std::vector<RecordKey> Database::age_records(TimePoint now, Duration max_age) {
-  update_unreachable_origins();
   std::vector<RecordKey> returned_records;
   std::vector<OriginIndex> returned_origins;
-  std::ranges::set_difference(aging_origins_, unreachable_origins_, std::back_inserter(returned_origins));
+  std::ranges::set_difference(aging_origins_, get_unreachable_origins(),
+                              std::back_inserter(returned_origins));
   aging_origins_ = unreachable_origins_;
   for (const OriginIndex index : returned_origins) {
     for (const RecordKind kind : kRecordKinds) {
@@ -161,9 +157,8 @@ void Database::set_advertised_drains(NodeIndex node, const std::vector<DrainId>&
 }
 
 PerKind<std::uint64_t> Database::get_digests() {
-  update_unreachable_origins();
   PerKind<std::uint64_t> digests = total_digests_;
-  for (const OriginIndex index : unreachable_origins_) {
+  for (const OriginIndex index : get_unreachable_origins()) {
     subtract_digests(origins_[index], digests);
   }
   return digests;
@@ -278,7 +273,13 @@ const std::string& Database::get_applied_body(const Origin& origin) const {
 }
 
 void Database::set_topology(Origin& origin, const TopologyContent& content) {
+  const GraphChanges& changes = graph_.get_changes();
+  const std::size_t lost_edge_count = changes.lost_edges.size();
+  const std::size_t gained_edge_count = changes.gained_edges.size();
   origin.node = graph_.set_router(content.router, content.links, content.is_drained);
+  tree_.handle_changed_node(origin.node);
+  tree_.handle_changed_edges(std::span(changes.lost_edges).subspan(lost_edge_count));
+  tree_.handle_changed_edges(std::span(changes.gained_edges).subspan(gained_edge_count));
   if (!content.replica_set_notice.empty()) {
     replica_set_notices_[content.router] = content.replica_set_notice;
   }
@@ -340,19 +341,28 @@ void Database::remove_origin(OriginIndex index) {
   unreachable_origins_version_.reset();
 }
 
-void Database::update_unreachable_origins() {
-  if (const std::uint64_t version = reachability_.get_version();
-      std::exchange(unreachable_origins_version_, version) == version) {
-    return;
+const SpanningTree& Database::get_current_tree() {
+  tree_.advance_update(std::numeric_limits<WorkUnits>::max());
+  return tree_;
+}
+
+std::span<const OriginIndex> Database::get_unreachable_origins() {
+  const SpanningTree& tree = get_current_tree();
+  if (std::exchange(unreachable_origins_version_, tree.get_membership_version()) ==
+      tree.get_membership_version()) {
+    return unreachable_origins_;
   }
   unreachable_origins_.clear();
-  for (OriginIndex index = 0; index < origins_.size(); ++index) {
+  // Each node of the tree has a record.
+  for (OriginIndex index = 0; index < origins_.size() && tree.get_node_count() < origin_indexes_.size();
+       ++index) {
     const Origin& origin = origins_[index];
-    if (!is_reachable(origin.node) &&
+    if (!tree.contains(origin.node) &&
         (origin.records.topology.is_present() || origin.records.bandwidth.is_present())) {
       unreachable_origins_.push_back(index);
     }
   }
+  return unreachable_origins_;
 }
 
 // The graph holds only the IDs of groups, so their names come from the record.

@@ -9,9 +9,9 @@
 #include <utility>
 
 #include "core/database/graph.h"
-#include "core/database/reachability.h"
 #include "core/database/record.h"
 #include "core/database/record_codec.h"
+#include "core/database/spanning_tree.h"
 
 namespace pomona {
 
@@ -39,7 +39,7 @@ class Database {
  public:
   static constexpr std::size_t kMaxPrefetchCount = 16;
 
-  explicit Database(RouterId own_router) : own_router_(own_router), reachability_(graph_, own_router) {}
+  explicit Database(RouterId own_router) : own_router_(own_router), tree_(graph_, own_router) {}
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
 
@@ -72,10 +72,12 @@ class Database {
   // By router, for neighbors and where it is not 0. An entry outlasts its router's records.
   [[nodiscard]] const std::map<std::string, std::uint64_t>& get_generations() const { return generations_; }
 
-  // Spreads the work that the functions below would otherwise do at once.
-  UpdateProgress advance_reachability(WorkBudget& budget) { return reachability_.advance_update(budget); }
-  bool is_reachable(NodeIndex node) { return reachability_.is_reachable(node); }
-  std::size_t get_reachable_count() { return reachability_.get_reachable_count(); }
+  // Updating it in steps spreads the work that the functions below would otherwise do at once.
+  [[nodiscard]] SpanningTree& get_tree() { return tree_; }
+  bool is_reachable(NodeIndex node) { return get_current_tree().contains(node); }
+  std::size_t get_reachable_count() { return get_current_tree().get_node_count(); }
+  // The origins that have a record but no path, in ascending order.
+  std::span<const OriginIndex> get_unreachable_origins();
   // Whether a reachable router other than this one lists `drain` in its record.
   bool is_drain_advertised(DrainId drain);
   // Returns whether a result of is_drain_advertised may have changed since the last call.
@@ -110,7 +112,7 @@ class Database {
   void set_usage(NodeIndex node, const BandwidthContent& content);
   OriginIndex find_or_add_origin(RouterId router);
   void remove_origin(OriginIndex index);
-  void update_unreachable_origins();
+  const SpanningTree& get_current_tree();
   void add_far_end_srlgs(EdgeIndex edge, std::vector<std::string>& srlgs) const;
   void add_link_views(const Origin& origin, std::vector<DatabaseLinkView>& views);
 
@@ -128,11 +130,11 @@ class Database {
   UnixTime changed_at_;
   UnixTime routing_changed_at_;
 
-  Reachability reachability_;
+  SpanningTree tree_;
   PerKind<std::uint64_t> total_digests_;    // Over all records, reachable or not.
   std::vector<OriginIndex> aging_origins_;  // The unreachable ones as of the last age_records.
   std::vector<OriginIndex> unreachable_origins_;
-  // The version of `reachability_` that they describe, or nullopt after the set of origins has changed.
+  // The membership version of `tree_` that they describe, or nullopt after the set of origins has changed.
   std::optional<std::uint64_t> unreachable_origins_version_;
 };
 

@@ -10,6 +10,8 @@
 namespace pomona {
 namespace {
 
+constexpr std::size_t kTypicalLinkCount = 16;
+
 // Every bandwidth in the graph is within kMaxMbps of 0.
 std::int32_t narrow_mbps(Mbps value) {
   return static_cast<std::int32_t>(value);
@@ -91,6 +93,7 @@ void Graph::prefetch_edges(std::span<const NodeIndex> nodes) const {
   }
   for (const NodeIndex node : nodes) {
     prefetch_values<EdgeIndex>(nodes_[node].out_edges);
+    prefetch_values<LinkId>(nodes_[node].out_links);
   }
   for (const NodeIndex node : nodes) {
     for (const EdgeIndex edge : nodes_[node].out_edges) {
@@ -115,6 +118,11 @@ void Graph::prefetch_queue(std::span<const NodeIndex> queue, std::size_t head) c
 
 NodeIndex Graph::set_router(std::string_view name, std::span<const AdvertisedLink> links, bool is_drained) {
   const NodeIndex node = find_or_add_node(name);
+  if (!node_labels_[node].has_record) {
+    prefetch_neighbors(links);
+  } else {
+    prefetch_edges({&node, 1});
+  }
   if (!std::exchange(node_labels_[node].has_record, true)) {
     ++node_labels_[node].reference_count;
   }
@@ -156,8 +164,12 @@ NodeIndex Graph::set_router(std::string_view name, std::span<const AdvertisedLin
     }
     add_to_srlg_index(edges[index]);
     if (const EdgeIndex reverse = edges_[edges[index]].reverse; reverse != kNoEdge) {
-      remove_from_srlg_index(reverse);
-      add_to_srlg_index(reverse);
+      // The ends nearly always list the same SRLGs.
+      if (has_far_end_srlgs(reverse) ||
+          !std::ranges::equal(get_own_srlgs(reverse), get_own_srlgs(edges[index]))) {
+        remove_from_srlg_index(reverse);
+        add_to_srlg_index(reverse);
+      }
       record_structural_change(reverse);  // It inherits the SRLGs.
     }
   }
@@ -177,6 +189,10 @@ void Graph::remove_router(NodeIndex node) {
 
 void Graph::set_bandwidth(EdgeIndex edge, const LinkBandwidth& bandwidth) {
   EdgeDetails& details = details_[edge];
+  if (bandwidth.load_mbps == details.load_mbps &&
+      std::ranges::equal(bandwidth.unreserved_mbps, details.unreserved_mbps)) {
+    return;
+  }
   // More preemptible bandwidth is an increase too: a router that knows the free bandwidth from feedback, or
   // from its own ledger, learns only from this record that part of the rest is preemptible.
   const Mbps free_loss_mbps =
@@ -200,6 +216,39 @@ GraphChanges Graph::take_changes() {
   move_indexes(removed_nodes_, free_nodes_);
   move_indexes(removed_edges_, free_edges_);
   return std::exchange(changes_, {});
+}
+
+// Each stage reads what the previous one has requested.
+void Graph::prefetch_neighbors(std::span<const AdvertisedLink> links) const {
+  absl::InlinedVector<RouterId, kTypicalLinkCount> routers;
+  for (const AdvertisedLink& link : links) {
+    node_indexes_.prefetch(routers.emplace_back(make_router_id(link.settings.neighbor)));
+    for (const std::string& srlg : link.settings.srlgs) {
+      srlg_edges_.prefetch(make_group_id(srlg));
+    }
+  }
+  absl::InlinedVector<NodeIndex, kTypicalLinkCount> neighbors;
+  for (const RouterId router : routers) {
+    if (const NodeIndex node = neighbors.emplace_back(find_node(router)); node != kNoNode) {
+      prefetch_value(nodes_[node]);
+      prefetch_value(node_labels_[node]);
+    }
+  }
+  for (const NodeIndex node : neighbors) {
+    if (node != kNoNode) {
+      prefetch_values<EdgeIndex>(nodes_[node].out_edges);
+      prefetch_values<LinkId>(nodes_[node].out_links);
+      prefetch_values<GroupId>(node_labels_[node].groups);
+    }
+  }
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    if (const EdgeIndex reverse = find_edge(neighbors[index], make_link_id(links[index].settings.name));
+        reverse != kNoEdge) {
+      prefetch_value(edges_[reverse]);
+      prefetch_value(details_[reverse]);
+      prefetch_value(edge_labels_[reverse]);
+    }
+  }
 }
 
 NodeIndex Graph::find_or_add_node(std::string_view name) {

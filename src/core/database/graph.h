@@ -68,7 +68,7 @@ struct EdgeDetails {
   bool is_drained_by_owner = false;
   bool is_unstable_at_owner = false;
   std::uint32_t generation = 0;         // Differs between the edges that have had this index. 0 once removed.
-  std::uint64_t structure_version = 0;  // The graph's, after the last structural change of this edge.
+  std::uint32_t structure_version = 0;  // The graph's, after the last structural change of this edge.
 };
 
 // A router that has a record, or that another router's record names as a neighbor.
@@ -199,6 +199,8 @@ class Graph {
     bool has_far_end_srlgs = false;  // The edge has an entry in merged_srlgs_.
   };
 
+  // Overlaps the cache misses of set_router.
+  void prefetch_neighbors(std::span<const AdvertisedLink> links) const;
   NodeIndex find_or_add_node(std::string_view name);
   void release_node(NodeIndex node);
   EdgeIndex find_or_add_edge(NodeIndex from, const LinkSettings& settings);
@@ -229,7 +231,7 @@ class Graph {
   std::vector<NodeIndex> free_nodes_;
   std::vector<EdgeIndex> free_edges_;
   GraphChanges changes_;
-  std::uint64_t structure_version_ = 0;
+  std::uint32_t structure_version_ = 0;
   std::uint64_t routing_version_ = 0;
   std::uint32_t last_edge_generation_ = 0;
 };

@@ -55,7 +55,9 @@ ErrorMessage parse_body(std::string_view body, google::protobuf::MessageLite& me
   if (ErrorMessage error = find_range_error("size in bytes", std::ssize(body), 0, kMaxTopologyRecordBytes)) {
     return error;
   }
-  return message.ParseFromArray(body.data(), static_cast<int>(body.size())) ? std::nullopt : ErrorMessage("the body does not parse");
+  return message.ParseFromArray(body.data(), static_cast<int>(body.size()))
+             ? std::nullopt
+             : ErrorMessage("the body does not parse");
 }
 
 ErrorMessage find_link_count_error(int link_count) {
@@ -104,8 +106,8 @@ std::uint64_t compute_layout_hash(const Graph& graph, NodeIndex node) {
   // Link IDs are hashes already, so a polynomial over them is enough.
   constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15;
   std::uint64_t hash = 0;
-  for (const EdgeIndex edge : graph.get_node(node).out_edges) {
-    hash = hash * kMultiplier + to_integer(graph.get_details(edge).link);
+  for (const LinkId link : graph.get_node(node).out_links) {
+    hash = hash * kMultiplier + to_integer(link);
   }
   return hash;
 }

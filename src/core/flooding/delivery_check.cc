@@ -15,8 +15,7 @@ constexpr Duration kMaxFallbackDuration = std::chrono::minutes(5);
 
 void DeliveryCheck::handle_equal_digests(Database& database, SendQueue& queue) {
   cancel_sample(queue);
-  queue.remove_pending_if(
-      [&](OriginIndex origin) { return database.is_reachable(database.get_origins()[origin].node); });
+  queue.keep_only_pending(database.get_unreachable_origins());
 }
 
 void DeliveryCheck::handle_different_digests(const Database& database, SendQueue& queue, TimePoint now,

@@ -26,16 +26,14 @@ bool has_exchanged_all_records(const FloodingNeighbor& neighbor) {
 }  // namespace
 
 Flooder::Flooder(Context& context, Database& database, const RouterSettings& settings)
-    : context_(context), database_(database), synchronizer_(context, database) {
+    : context_(context), database_(database), synchronizer_(context, database), tracker_(context, database) {
   reconfigure(settings);
 }
 
 void Flooder::reconfigure(const RouterSettings& settings) {
   synchronizer_.set_record_max_age(settings.timers.record_max_age);
   timers_ = settings.timers;
-  policy_ = settings.flooding;
-  flooding_topology_version_.reset();
-  search_.reset();
+  tracker_.reconfigure(settings);
 }
 
 tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire::FloodingBatch& message) {
@@ -62,7 +60,7 @@ void Flooder::handle_digests(LinkId link, const wire::Digests& digests) {
   neighbor.digest_monitors.bandwidth.record_peer_digest(digests.bandwidth());
 }
 
-void Flooder::handle_keepalive_tick() {
+void Flooder::compare_digests() {
   digests_ = database_.get_digests();
   if (context_.overload.allows_retransmission()) {
     synchronizer_.repeat_requests_before(context_.now.monotonic - get_delivery_timeout(timers_));
@@ -104,10 +102,19 @@ void Flooder::set_writable(LinkId link, bool is_writable) {
   }
 }
 
-void Flooder::run_timers(const Synchronizer::Activity& activity) {
+void Flooder::run_timers(bool is_keepalive_tick) {
   const TimePoint now = context_.now.monotonic;
-  if (activity.has_withdrawal) {
-    search_schedule_.handle_withdrawal(context_, timers_);
+  const Synchronizer::Activity activity = synchronizer_.take_activity();
+  if (tracker_.update_topology(activity.has_withdrawal) || activity.has_new_neighbor) {
+    for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
+      update_role(neighbor);
+    }
+  }
+  if (is_keepalive_tick && database_.get_tree().is_current()) {
+    compare_digests();
+    for (const auto [kind, origin] : database_.age_records(now, timers_.record_max_age)) {
+      synchronizer_.flood_record(kind, {.origin = origin});
+    }
   }
   // Pauses are kWithdrawalPriorityTime apart, so a series of failures cannot stop the other records.
   if (activity.has_withdrawal && now >= restoration_ends_at_ + kWithdrawalPriorityTime) {
@@ -115,7 +122,6 @@ void Flooder::run_timers(const Synchronizer::Activity& activity) {
     topology_throttle_.record_first_withdrawal(now);
   }
   schedule_topology();
-  update_flooding_topology();
   // A batch that takes several slices is relayed as one.
   schedule_bandwidth(activity.has_bandwidth_from_parent && !synchronizer_.has_backlog());
 }
@@ -144,7 +150,7 @@ bool Flooder::fill_frame(LinkId link, wire::Frame& frame, std::ptrdiff_t max_byt
 }
 
 TimePoint Flooder::get_next_deadline() const {
-  TimePoint deadline = search_ || has_pending_bandwidth() ? search_schedule_.get_start_time() : kNever;
+  TimePoint deadline = tracker_.get_next_deadline();
   for (const FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
     if ((neighbor.is_writable && neighbor.is_flush_due.topology) || !neighbor.backlog.empty()) {
       return context_.now.monotonic;
@@ -182,49 +188,19 @@ void Flooder::schedule_bandwidth(bool has_records_from_parent) {
                (has_records_from_parent && neighbor.role == FloodingRole::kChild)) {
       flush_at = now;
     } else if (flush_at == kNever) {
-      flush_at = compute_bandwidth_flush_time(context_.now, get_round_interval(timers_), flooding_topology_,
-                                              neighbor.role);
+      flush_at = compute_bandwidth_flush_time(context_.now, get_round_interval(timers_),
+                                              tracker_.get_topology(), neighbor.role);
     }
     neighbor.is_flush_due.bandwidth = get_bandwidth_flush_time(neighbor) <= now;
   }
 }
 
-// The search starts only when there is a record to send. Until it ends the old roles apply, and what they do
-// not carry stays queued.
-void Flooder::update_flooding_topology() {
-  const Graph& graph = database_.get_graph();
-  if (flooding_topology_version_ != graph.get_versions()) {
-    search_schedule_.schedule_search(context_, timers_);
-  }
-  if (context_.now.monotonic < search_schedule_.get_start_time() || (!search_ && !has_pending_bandwidth())) {
-    return;
-  }
-  if (!search_) {
-    search_.emplace(graph, graph.find_node(database_.get_own_router()), policy_);
-    flooding_topology_version_ = graph.get_versions();
-  }
-  auto topology =
-      search_schedule_.run_search_step(context_, [this] { return search_->advance_search(context_.budget); });
-  if (!topology) {
-    return;
-  }
-  flooding_topology_ = std::move(*topology);
-  search_.reset();
-  search_schedule_.finish_search(context_.now.monotonic);
-  if (flooding_topology_version_ != graph.get_versions()) {
-    search_schedule_.schedule_search(context_, timers_);
-  }
-  for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
-    neighbor.computed_role = flooding_topology_.get_role(neighbor.link);
-    update_role(neighbor);
-  }
-}
-
 void Flooder::update_role(FloodingNeighbor& neighbor) const {
-  const bool is_fallback = neighbor.computed_role == FloodingRole::kNone &&
+  const FloodingRole computed_role = tracker_.get_topology().get_role(neighbor.link);
+  const bool is_fallback = computed_role == FloodingRole::kNone &&
                            neighbor.delivery_check.is_fallback_active(context_.now.monotonic);
   const FloodingRole old_role =
-      std::exchange(neighbor.role, is_fallback ? FloodingRole::kPeer : neighbor.computed_role);
+      std::exchange(neighbor.role, is_fallback ? FloodingRole::kPeer : computed_role);
   if (old_role != FloodingRole::kNone || neighbor.role == FloodingRole::kNone) {
     return;
   }
@@ -250,12 +226,6 @@ TimePoint Flooder::get_topology_flush_time(const FloodingNeighbor& neighbor) con
 
 TimePoint Flooder::get_bandwidth_flush_time(const FloodingNeighbor& neighbor) const {
   return std::max(neighbor.bandwidth_flush_at, context_.overload.get_flush_time());
-}
-
-bool Flooder::has_pending_bandwidth() const {
-  return std::ranges::any_of(synchronizer_.get_neighbors(), [](const FloodingNeighbor& neighbor) {
-    return neighbor.queues.bandwidth.get_pending_count() != 0;
-  });
 }
 
 // Returns whether it added any.

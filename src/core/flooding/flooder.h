@@ -5,8 +5,8 @@
 #pragma once
 
 #include "core/flooding/flood_timing.h"
-#include "core/flooding/search_schedule.h"
 #include "core/flooding/synchronizer.h"
+#include "core/flooding/topology_tracker.h"
 #include "core/wire/frame.pb.h"
 
 namespace pomona {
@@ -29,13 +29,12 @@ class Flooder {
   // The adjacency of `link` is up. After an error the caller ends it.
   tl::expected<void, std::string> handle_message(LinkId link, const wire::FloodingBatch& message);
   void handle_digests(LinkId link, const wire::Digests& digests);
-  // Compares the neighbors' digests with the own ones, which each link's next frame then carries.
-  void handle_keepalive_tick();
   void set_writable(LinkId link, bool is_writable);
 
-  void run_timers(const Synchronizer::Activity& activity);
+  // A tick compares digests and ages records, unless the tree is being updated.
+  void run_timers(bool is_keepalive_tick);
   [[nodiscard]] bool is_in_flooding_topology(LinkId link) const {
-    return flooding_topology_.get_role(link) != FloodingRole::kNone;
+    return tracker_.get_topology().get_role(link) != FloodingRole::kNone;
   }
   [[nodiscard]] bool needs_frame(LinkId link) const;
   // Returns whether it added more than digests. The last record may exceed `max_bytes`.
@@ -43,14 +42,14 @@ class Flooder {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
+  // Compares the neighbors' digests with the own ones, which each link's next frame then carries.
+  void compare_digests();
   void check_delivery(FloodingNeighbor& neighbor);
   void schedule_topology();
   void schedule_bandwidth(bool has_records_from_parent);
-  void update_flooding_topology();
   void update_role(FloodingNeighbor& neighbor) const;
   [[nodiscard]] TimePoint get_topology_flush_time(const FloodingNeighbor& neighbor) const;
   [[nodiscard]] TimePoint get_bandwidth_flush_time(const FloodingNeighbor& neighbor) const;
-  [[nodiscard]] bool has_pending_bandwidth() const;
   bool fill_records(FloodingNeighbor& neighbor, wire::Frame& frame, std::ptrdiff_t remaining_bytes);
   bool fill_bandwidth(FloodingNeighbor& neighbor, wire::Frame& frame, std::ptrdiff_t& remaining_bytes);
   void fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::RecordBatch& batch,
@@ -59,16 +58,11 @@ class Flooder {
   Context& context_;
   Database& database_;
   Synchronizer synchronizer_;
-  FloodingPolicy policy_{};
+  TopologyTracker tracker_;
   Timers timers_;
 
   TopologyThrottle topology_throttle_;
   TimePoint restoration_ends_at_ = TimePoint::min();
-
-  FloodingTopology flooding_topology_;
-  std::optional<GraphVersions> flooding_topology_version_;  // Of the graph, at its search.
-  SearchSchedule search_schedule_;
-  std::optional<FloodingTopologySearch> search_;
 
   PerKind<std::uint64_t> digests_;  // As of the last keepalive tick.
   FloodingCounters counters_;

@@ -6,7 +6,7 @@
 namespace pomona {
 
 // A breadth-first forest over usable edges, which does not depend on local indexes.
-class FloodingTopologySearch::Forest {
+class SecondForestSearch::Forest {
  public:
   // The forest joins no pair of routers that `excluded` joins.
   explicit Forest(const Graph& graph, const Forest* excluded = nullptr) : graph_(graph), excluded_(excluded) {
@@ -34,17 +34,11 @@ class FloodingTopologySearch::Forest {
     }
   }
 
-  // Each tree's nodes are in ascending order of depth.
-  [[nodiscard]] const std::vector<NodeIndex>& get_nodes() const { return queue_; }
   [[nodiscard]] bool contains(NodeIndex node) const { return entries_[node].depth != kUnvisited; }
-  [[nodiscard]] std::uint32_t get_depth(NodeIndex node) const { return entries_[node].depth; }
 
-  [[nodiscard]] FloodingRole get_role(EdgeIndex index) const {
+  [[nodiscard]] bool has_link(EdgeIndex index) const {
     const Edge& edge = graph_.get_edge(index);
-    if (entries_[edge.to].parent_edge == index) {
-      return FloodingRole::kChild;
-    }
-    return entries_[edge.from].parent_edge == edge.reverse ? FloodingRole::kParent : FloodingRole::kNone;
+    return entries_[edge.to].parent_edge == index || entries_[edge.from].parent_edge == edge.reverse;
   }
 
  private:
@@ -96,79 +90,64 @@ FloodingRole FloodingTopology::get_role(LinkId link) const {
   return match == roles.end() ? FloodingRole::kNone : match->second;
 }
 
-// The best node of the whole graph is the root, unless it is in another partition.
-FloodingTopologySearch::FloodingTopologySearch(const Graph& graph, NodeIndex own_node, FloodingPolicy policy)
-    : graph_(graph), own_node_(own_node), policy_(policy), second_forest_(std::make_unique<Forest>(graph)) {
-  NodeIndex best_node = own_node;
-  for (NodeIndex node = 0; node < graph.get_nodes().size(); ++node) {
-    best_node = get_rank(node) < get_rank(best_node) ? node : best_node;
-  }
-  start_first_tree(Phase::kBestTree, best_node);
-}
-
-FloodingTopologySearch::~FloodingTopologySearch() = default;
-
-std::optional<FloodingTopology> FloodingTopologySearch::advance_search(WorkBudget& budget) {
-  tree_->cover_new_nodes();
-  second_forest_->cover_new_nodes();
-  for (WorkShare share(budget, kNodeVisitUnits); share.take_step();) {
-    if (Forest& forest = phase_ == Phase::kSecondForest ? *second_forest_ : *tree_;
-        !forest.is_tree_finished()) {
-      forest.expand_node();
-    } else if (!start_next_tree()) {
-      return make_topology();
-    }
-  }
-  return std::nullopt;
-}
-
-bool FloodingTopologySearch::start_next_tree() {
-  const auto get_node_rank = [this](NodeIndex node) { return get_rank(node); };
-  if (phase_ == Phase::kBestTree && !tree_->contains(own_node_)) {
-    start_first_tree(Phase::kOwnPartition, own_node_);
-  } else if (phase_ == Phase::kOwnPartition) {
-    start_first_tree(Phase::kOwnTree, std::ranges::min(tree_->get_nodes(), {}, get_node_rank));
-  } else if (phase_ != Phase::kSecondForest && policy_ == FloodingPolicy::kBiconnected) {
-    phase_ = Phase::kSecondForest;
-    second_forest_ = std::make_unique<Forest>(graph_, tree_.get());
-    remaining_roots_ = tree_->get_nodes();
-    std::ranges::sort(remaining_roots_, std::greater{}, get_node_rank);
-  } else if (!remaining_roots_.empty()) {
-    second_forest_->start_tree(remaining_roots_.back());
-    remaining_roots_.pop_back();
-  } else {
-    return false;
-  }
-  return true;
-}
-
-void FloodingTopologySearch::start_first_tree(Phase phase, NodeIndex root) {
-  phase_ = phase;
-  tree_ = std::make_unique<Forest>(graph_);
-  tree_->start_tree(root);
-}
-
-// Counting configured rather than usable links keeps the root the same when links fail.
-std::pair<std::ptrdiff_t, RouterId> FloodingTopologySearch::get_rank(NodeIndex node) const {
-  return {-std::ssize(graph_.get_node(node).out_edges), graph_.get_node(node).id};
-}
-
-FloodingTopology FloodingTopologySearch::make_topology() const {
-  const std::uint32_t max_depth = tree_->get_depth(tree_->get_nodes().back());
-  FloodingTopology topology{.own_depth = std::min(tree_->get_depth(own_node_), max_depth),
-                            .max_depth = max_depth};
-  for (const EdgeIndex edge : graph_.get_node(own_node_).out_edges) {
-    if (!graph_.get_edge(edge).is_usable) {
+FloodingTopology make_flooding_topology(const Graph& graph, const SpanningTree& tree, NodeIndex own_node,
+                                        FloodingPolicy policy, std::span<const LinkId> peer_links) {
+  FloodingTopology topology{.own_depth = tree.get_depth(own_node), .max_depth = tree.get_max_depth()};
+  const EdgeIndex parent_edge = tree.find_parent_edge(own_node);
+  for (const EdgeIndex index : graph.get_node(own_node).out_edges) {
+    const Edge& edge = graph.get_edge(index);
+    const LinkId link = graph.get_details(index).link;
+    if (!edge.is_usable) {
       continue;
     }
-    const bool is_peer =
-        policy_ == FloodingPolicy::kAllLinks || second_forest_->get_role(edge) != FloodingRole::kNone;
-    if (const FloodingRole role = is_peer ? FloodingRole::kPeer : tree_->get_role(edge);
-        role != FloodingRole::kNone) {
-      topology.roles.emplace_back(graph_.get_details(edge).link, role);
+    const bool is_child =
+        tree.get_depth(edge.to) > topology.own_depth && tree.find_parent_edge(edge.to) == edge.reverse;
+    if (policy != FloodingPolicy::kAllLinks && (is_child || index == parent_edge)) {
+      topology.roles.emplace_back(link, is_child ? FloodingRole::kChild : FloodingRole::kParent);
+    } else if (policy == FloodingPolicy::kAllLinks || std::ranges::count(peer_links, link) > 0) {
+      topology.roles.emplace_back(link, FloodingRole::kPeer);
     }
   }
   return topology;
+}
+
+SecondForestSearch::SecondForestSearch(const Graph& graph, const SpanningTree& tree, NodeIndex own_node)
+    : graph_(graph),
+      own_node_(own_node),
+      first_forest_(std::make_unique<Forest>(graph)),
+      second_forest_(std::make_unique<Forest>(graph, first_forest_.get())) {
+  first_forest_->start_tree(tree.get_root());
+  for (NodeIndex node = 0; node < graph.get_nodes().size(); ++node) {
+    if (tree.contains(node)) {
+      remaining_roots_.push_back(node);
+    }
+  }
+  std::ranges::sort(remaining_roots_, std::greater{}, [&](NodeIndex node) { return tree.get_rank(node); });
+}
+
+SecondForestSearch::~SecondForestSearch() = default;
+
+std::optional<std::vector<LinkId>> SecondForestSearch::advance_search(WorkBudget& budget) {
+  first_forest_->cover_new_nodes();
+  second_forest_->cover_new_nodes();
+  for (WorkShare share(budget, kNodeVisitUnits); share.take_step();) {
+    if (Forest& forest = first_forest_->is_tree_finished() ? *second_forest_ : *first_forest_;
+        !forest.is_tree_finished()) {
+      forest.expand_node();
+    } else if (!remaining_roots_.empty()) {
+      second_forest_->start_tree(remaining_roots_.back());
+      remaining_roots_.pop_back();
+    } else {
+      std::vector<LinkId> links;
+      for (const EdgeIndex edge : graph_.get_node(own_node_).out_edges) {
+        if (graph_.get_edge(edge).is_usable && second_forest_->has_link(edge)) {
+          links.push_back(graph_.get_details(edge).link);
+        }
+      }
+      return links;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace pomona

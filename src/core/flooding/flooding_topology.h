@@ -1,11 +1,11 @@
-// The links that carry bandwidth records. Routers with the same topology records choose the same links, since
-// every tie is broken by router and link IDs.
+// The links that carry bandwidth records, and in a large network topology records too. Routers with the same
+// topology records choose the same links.
 #pragma once
 
 #include <memory>
 #include <optional>
 
-#include "core/database/graph.h"
+#include "core/database/spanning_tree.h"
 
 namespace pomona {
 
@@ -21,35 +21,32 @@ struct FloodingTopology {
   [[nodiscard]] FloodingRole get_role(LinkId link) const;
 };
 
-// kTree is a breadth-first tree from the router with the most links. kBiconnected adds a second breadth-first
-// forest on the remaining router pairs, whose links get kPeer. Together they survive the loss of any one
-// router that the whole graph survives (scan-first search; Cheriyan, Kao and Thurimella, 1993).
-class FloodingTopologySearch {
- public:
-  FloodingTopologySearch(const Graph& graph, NodeIndex own_node, FloodingPolicy policy);
-  ~FloodingTopologySearch();
-  FloodingTopologySearch(const FloodingTopologySearch&) = delete;
-  FloodingTopologySearch& operator=(const FloodingTopologySearch&) = delete;
+// `tree` is current. `peer_links` are the own links of the second forest, if `policy` has one.
+FloodingTopology make_flooding_topology(const Graph& graph, const SpanningTree& tree, NodeIndex own_node,
+                                        FloodingPolicy policy, std::span<const LinkId> peer_links);
 
-  // Searches for as long as `budget` allows, and returns the result once it is complete. If the graph changes
-  // between calls, the result may be one that no other router has.
-  std::optional<FloodingTopology> advance_search(WorkBudget& budget);
+// kBiconnected adds a second breadth-first forest, on the router pairs that the tree does not join. Together
+// they survive the loss of any one router that the whole graph survives (scan-first search; Cheriyan, Kao and
+// Thurimella, 1993).
+class SecondForestSearch {
+ public:
+  // `tree` is current.
+  SecondForestSearch(const Graph& graph, const SpanningTree& tree, NodeIndex own_node);
+  ~SecondForestSearch();
+  SecondForestSearch(const SecondForestSearch&) = delete;
+  SecondForestSearch& operator=(const SecondForestSearch&) = delete;
+
+  // Searches for as long as `budget` allows, and returns the own links of the forest once it is complete. If
+  // the graph changes between calls, the result may be one that no other router has.
+  std::optional<std::vector<LinkId>> advance_search(WorkBudget& budget);
 
  private:
   class Forest;
-  enum class Phase : std::uint8_t { kBestTree, kOwnPartition, kOwnTree, kSecondForest };
-
-  // Returns false if no tree is left to search.
-  bool start_next_tree();
-  void start_first_tree(Phase phase, NodeIndex root);
-  [[nodiscard]] std::pair<std::ptrdiff_t, RouterId> get_rank(NodeIndex node) const;
-  [[nodiscard]] FloodingTopology make_topology() const;
 
   const Graph& graph_;
   NodeIndex own_node_;
-  FloodingPolicy policy_;
-  Phase phase_{};
-  std::unique_ptr<Forest> tree_;
+  // A copy of the tree, which may change during the search.
+  std::unique_ptr<Forest> first_forest_;
   std::unique_ptr<Forest> second_forest_;
   std::vector<NodeIndex> remaining_roots_;  // Of the second forest. The best one is last.
 };

@@ -30,8 +30,8 @@ struct FloodingNeighbor {
   bool has_announced_topology = false;  // Its first summary has ended.
   bool has_skipped_bandwidth = false;   // Topology records filled the last frame.
   PerKind<bool> is_flush_due;
-  FloodingRole computed_role = FloodingRole::kNone;
-  FloodingRole role = FloodingRole::kNone;  // The same, or kPeer after `delivery_check` has failed.
+  FloodingRole role =
+      FloodingRole::kNone;  // That of the flooding topology, or kPeer after `delivery_check` has failed.
   TimePoint bandwidth_flush_at = kNever;
   // The bandwidth queue is kept for links outside the flooding topology too, so a link that joins it is
   // synchronized exactly.

@@ -33,12 +33,17 @@ class OriginSet {
     }
   }
 
-  void erase_if(auto predicate) {
-    for (std::size_t origin = bits_.find_first(); origin != Bits::npos; origin = bits_.find_next(origin)) {
-      if (predicate(static_cast<OriginIndex>(origin))) {
-        erase(static_cast<OriginIndex>(origin));
+  void intersect(std::span<const OriginIndex> origins) {
+    if (empty()) {
+      return;
+    }
+    Bits kept_bits(bits_.size());
+    for (const OriginIndex origin : origins) {
+      if (origin < bits_.size()) {
+        kept_bits.set(origin);
       }
     }
+    size_ = (bits_ &= kept_bits).count();
   }
 
   [[nodiscard]] std::size_t size() const { return size_; }

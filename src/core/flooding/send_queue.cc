@@ -13,7 +13,8 @@ void add_header(wire::RecordHeaders& headers, RouterId router, const RecordVersi
 
 }  // namespace
 
-void add_record(wire::RecordBatch& batch, RouterId router, const RecordVersion& version, std::string_view body) {
+void add_record(wire::RecordBatch& batch, RouterId router, const RecordVersion& version,
+                std::string_view body) {
   add_header(*batch.mutable_records(), router, version);
   batch.add_body_sizes(static_cast<std::uint32_t>(body.size()));
   batch.mutable_bodies()->append(body);

@@ -11,7 +11,8 @@ namespace pomona {
 // An upper bound of what a record's header or its announcement adds to a batch.
 inline constexpr std::ptrdiff_t kMaxHeaderBytes = 34;
 
-void add_record(wire::RecordBatch& batch, RouterId router, const RecordVersion& version, std::string_view body);
+void add_record(wire::RecordBatch& batch, RouterId router, const RecordVersion& version,
+                std::string_view body);
 void add_announcement(wire::RecordBatch& batch, RouterId router, const RecordVersion& version);
 
 class SendQueue {
@@ -26,9 +27,9 @@ class SendQueue {
   void add_required(OriginIndex origin) { required_.insert(origin); }
   // The neighbor has the current version.
   void remove_record(OriginIndex origin);
-  // Removes the pending records for which `predicate` holds.
-  void remove_pending_if(const auto& predicate) {
-    pending_.erase_if(predicate);
+  // Removes the pending records of all origins but `origins`.
+  void keep_only_pending(std::span<const OriginIndex> origins) {
+    pending_.intersect(origins);
     is_announcing_ &= !pending_.empty();
   }
   // Removes and returns up to `max_count` pending records, which is at least 1.

@@ -36,6 +36,7 @@ RecordVersion get_version(const wire::RecordHeaders& headers, int index, std::ui
 
 void Synchronizer::add_neighbor(LinkId link) {
   neighbors_.push_back({.link = link});
+  activity_.has_new_neighbor = true;
   for (const RecordKind kind : kRecordKinds) {
     announce_database(neighbors_.back(), kind);
   }

@@ -13,8 +13,9 @@ namespace pomona {
 
 class Synchronizer {
  public:
-  // What installed records ask of the schedule.
+  // What new neighbors and installed records ask of the schedule.
   struct Activity {
+    bool has_new_neighbor = false;
     bool has_withdrawal = false;
     bool has_bandwidth_from_parent = false;
   };

@@ -18,8 +18,7 @@ struct LinkState::Modules {
         database(make_router_id(settings.name)),
         flooder(context, database, settings),
         originator(context, stored_state, std::move(source), adjacencies, database,
-                   flooder.get_synchronizer()),
-        timers(settings.timers) {
+                   flooder.get_synchronizer()) {
     context.overload.reconfigure(settings);
     originator.reconfigure(settings);
     own_node = database.get_graph().find_node(database.get_own_router());
@@ -46,52 +45,14 @@ struct LinkState::Modules {
     flooder.set_writable(link, adjacencies.find_adjacency(link)->get_send_budgets().flooding_bytes > 0);
   }
 
-  // Returns true once for each keepalive tick at which reachability is current. An update starts only on a
-  // tick, so that it costs no wake-up of its own.
-  bool update_reachability(bool is_tick) {
-    if (!is_tick && !is_updating_reachability) {
-      return false;
-    }
-    const GraphVersions versions = database.get_graph().get_versions();
-    if (versions != reachability_versions) {
-      reachability_schedule.schedule_search(context, timers);
-    }
-    if (const TimePoint start_time = reachability_schedule.get_start_time();
-        context.now.monotonic < start_time) {
-      return start_time == kNever;
-    }
-    const UpdateProgress progress = reachability_schedule.run_search_step(
-        context, [this] { return database.advance_reachability(context.budget); });
-    is_updating_reachability = progress == UpdateProgress::kRunning;
-    if (!is_updating_reachability) {
-      reachability_schedule.finish_search(context.now.monotonic);
-    }
-    if (progress == UpdateProgress::kCurrent) {
-      reachability_versions = versions;
-    }
-    return progress == UpdateProgress::kCurrent;
-  }
-
-  void age_and_compare_records() {
-    flooder.handle_keepalive_tick();
-    // This comes last, because dropping a router makes reachability outdated.
-    for (const auto [kind, origin] : database.age_records(context.now.monotonic, timers.record_max_age)) {
-      flooder.get_synchronizer().flood_record(kind, {.origin = origin});
-    }
-  }
-
   Context& context;
   AdjacencyTable adjacencies;
   Database database;
   Flooder flooder;
   Originator originator;
-  Timers timers;
   NodeIndex own_node = kNoNode;
   std::vector<AdjacencyChange> adjacency_changes;
-  SearchSchedule reachability_schedule;
   bool has_unhandled_tick = false;
-  bool is_updating_reachability = false;
-  GraphVersions reachability_versions;  // Of the graph, as of the last update.
   std::uint64_t keepalive_count = 0;
 };
 
@@ -104,7 +65,6 @@ LinkState::~LinkState() = default;
 void LinkState::reconfigure(const RouterSettings& settings) {
   POMONA_CHECK(make_router_id(settings.name) == modules_->database.get_own_router(),
                "a running router cannot take the name {}", settings.name);
-  modules_->timers = settings.timers;
   modules_->context.overload.reconfigure(settings);
   modules_->adjacencies.reconfigure(settings);
   modules_->flooder.reconfigure(settings);
@@ -262,14 +222,7 @@ bool LinkState::run_flooding_timers() {
     modules_->originator.handle_delay_changed();
   }
   modules_->originator.run_timers();
-  const Synchronizer::Activity activity = modules_->flooder.get_synchronizer().take_activity();
-  if (activity.has_withdrawal) {
-    modules_->reachability_schedule.handle_withdrawal(modules_->context, modules_->timers);
-  }
-  if (modules_->update_reachability(std::exchange(modules_->has_unhandled_tick, false))) {
-    modules_->age_and_compare_records();
-  }
-  modules_->flooder.run_timers(activity);
+  modules_->flooder.run_timers(std::exchange(modules_->has_unhandled_tick, false));
   return get_graph().get_versions() != old_versions ||
          modules_->originator.get_record_count() != old_record_count;
 }
@@ -343,9 +296,7 @@ bool LinkState::send_as_datagrams(LinkId link, wire::Frame& frame) {
 }
 
 TimePoint LinkState::get_flooding_deadline() const {
-  return std::min(
-      {modules_->originator.get_next_deadline(), modules_->flooder.get_next_deadline(),
-       modules_->is_updating_reachability ? modules_->reachability_schedule.get_start_time() : kNever});
+  return std::min(modules_->originator.get_next_deadline(), modules_->flooder.get_next_deadline());
 }
 
 bool LinkState::is_link_unstable(LinkId link) const {

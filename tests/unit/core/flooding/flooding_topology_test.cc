@@ -34,6 +34,8 @@ class FloodingTopologyTest : public testing::Test {
     std::iota(order.begin(), order.end(), 0);
     std::ranges::shuffle(order, random);
     Graph graph;
+    const RouterId own_id = make_router_id(std::to_string(own_router));
+    SpanningTree tree(graph, own_id);
     for (const int router : order) {
       std::vector<AdvertisedLink> advertised;
       for (int index = 0; index < std::ssize(links); ++index) {
@@ -43,16 +45,19 @@ class FloodingTopologyTest : public testing::Test {
                                 .adjacency_id = 1});
         }
       }
-      graph.set_router(std::to_string(router), advertised);
+      tree.handle_changed_node(graph.set_router(std::to_string(router), advertised));
     }
-    FloodingTopologySearch search(graph, graph.find_node(make_router_id(std::to_string(own_router))), policy);
-    WorkBudget budget;
-    budget.charge(WorkBudget::kSliceUnits);  // Each call then takes a single step.
-    std::optional<FloodingTopology> topology;
-    while (!topology) {
-      topology = search.advance_search(budget);
+    tree.advance_update(std::numeric_limits<WorkUnits>::max());
+    std::optional<std::vector<LinkId>> peer_links(std::in_place);
+    if (policy == FloodingPolicy::kBiconnected) {
+      SecondForestSearch search(graph, tree, graph.find_node(own_id));
+      WorkBudget budget;
+      budget.charge(WorkBudget::kSliceUnits);  // Each call then takes a single step.
+      do {
+        peer_links = search.advance_search(budget);
+      } while (!peer_links);
     }
-    return *topology;
+    return make_flooding_topology(graph, tree, graph.find_node(own_id), policy, *peer_links);
   }
 
   std::vector<Link> select_links(FloodingPolicy policy) {

@@ -28,7 +28,9 @@ struct TestRecord {
   std::uint64_t sequence = 1;
   std::string body;
 
-  [[nodiscard]] RecordVersion get_version() const { return {incarnation, sequence, compute_content_hash(body)}; }
+  [[nodiscard]] RecordVersion get_version() const {
+    return {incarnation, sequence, compute_content_hash(body)};
+  }
 };
 
 // Router "a", with two neighbors that send it the records of router "b".

@@ -51,6 +51,23 @@ class LargeNetworkTest : public testing::Test {
     }
   }
 
+  void deliver_record(const TopologyContent& record) {
+    unsent_records = {record};
+    while (!unsent_records.empty()) {
+      network.run_for(1ms);
+    }
+  }
+
+  // Router 0 learns that all links of `record` are down, and then has a bandwidth record to send.
+  void withdraw_links(TopologyContent record) {
+    for (AdvertisedLink& link : record.links) {
+      link.adjacency_id = 0;
+    }
+    deliver_record(record);
+    network.get_router(0).total_units = network.get_router(0).max_slice_units = 0;
+    network.set_free_bandwidth(0, get_test_link(0), 1);
+  }
+
   // Router 0 has one link to router 1, and two to router 2.
   static TestTopology make_topology() {
     TestTopology topology(3);
@@ -66,23 +83,28 @@ class LargeNetworkTest : public testing::Test {
   std::uint64_t sequence = 0;
 };
 
+TEST_F(LargeNetworkTest, LossOfADistantRouterSearchesOnlyAroundIt) {
+  withdraw_links(records[3000]);
+  network.run_for(1299ms);
+  EXPECT_LT(network.get_router(0).total_units, 100);
+  EXPECT_EQ(network.get_status(0).reachable_router_count, kMeshRouterCount + 2);
+}
+
 TEST_F(LargeNetworkTest, SearchesWaitForTheRestorationAndAreSpreadOverSlices) {
   TestRouter& router = network.get_router(0);
   EXPECT_LE(router.max_slice_units, kUnitsIn2Ms);
-  for (AdvertisedLink& link : records[3000].links) {
-    link.adjacency_id = 0;
+  TopologyContent root = records[3000];  // The router with the most links.
+  for (const char* name : {"spare1", "spare2"}) {
+    root.links.push_back({{.name = name, .neighbor = "mr1", .capacity_mbps = 1}});
   }
-  unsent_records = {records[3000]};
-  while (!unsent_records.empty()) {
-    network.run_for(1ms);
-  }
-  router.total_units = router.max_slice_units = 0;
-  network.set_free_bandwidth(0, get_test_link(0), 1);
+  deliver_record(root);
+  network.run_for(1s);
+  withdraw_links(root);
   network.run_for(299ms);
-  EXPECT_LT(router.total_units, 100);
+  EXPECT_LT(router.total_units, kMeshRouterCount / 4 + 100);
 
   network.run_for(1s);
-  EXPECT_GE(router.total_units, 2 * (kMeshRouterCount - 1));  // Reachability and the flooding tree.
+  EXPECT_GE(router.total_units, 2 * (kMeshRouterCount - 1));  // The partition, and its tree.
   EXPECT_LE(router.max_slice_units, 3 * WorkBudget::kSliceUnits);
   EXPECT_EQ(network.get_status(0).reachable_router_count, kMeshRouterCount + 2);
 }
