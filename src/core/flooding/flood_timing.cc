@@ -35,8 +35,7 @@ TimePoint compute_bandwidth_flush_time(Instant now, Duration round_interval, con
   } else if (role == FloodingRole::kChild) {
     // Below the root this is a timeout: the parent sends nothing if only this subtree has changed.
     slot_phase = topology.own_depth == 0 ? upward_time : 2 * upward_time;
-    // A frame to a child costs one on each link below it. Records from there join the root's next batch.
-    hold_time = topology.own_depth == 0 ? round_interval / 4 : round_interval / 2;
+    hold_time = get_downward_hold_time(round_interval, topology);
   }
   // The tolerance keeps a timer that fires just before its tick on the wall clock in the new round.
   const Duration tolerance = round_interval / 200;

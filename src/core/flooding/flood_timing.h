@@ -27,6 +27,12 @@ class TopologyThrottle {
   Duration gap_{};
 };
 
+// How long a record that is not from the parent waits for the children. A frame to a child costs one on each
+// link below it, so the root waits for further records, and the others for the root's batch.
+constexpr Duration get_downward_hold_time(Duration round_interval, const FloodingTopology& topology) {
+  return topology.own_depth == 0 ? round_interval / 4 : round_interval / 2;
+}
+
 // Returns when to send bandwidth records that became pending at `now` for a neighbor with `role`.
 //
 // A round starts at a tick. Each router sends to its parent one time slot after its children do, and the root

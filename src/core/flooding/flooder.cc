@@ -12,16 +12,10 @@ constexpr std::ptrdiff_t kFrameBudgetBytes = std::ptrdiff_t{32} * 1024;
 // What copying one entry into a batch costs.
 constexpr WorkUnits kEntryUnits = 1;
 
-bool has_bandwidth_work(const FloodingNeighbor& neighbor) {
-  const SendQueue& queue = neighbor.queues.bandwidth;
-  return neighbor.role == FloodingRole::kNone ? queue.has_synchronization() : queue.has_work();
-}
-
-// Until then digests are expected to differ, on a slow link for a long time.
-bool has_exchanged_all_records(const FloodingNeighbor& neighbor) {
-  return neighbor.is_writable && !neighbor.queues.topology.has_work() && !has_bandwidth_work(neighbor) &&
-         neighbor.backlog.empty();
-}
+// On the tree of a large network, this many topology records fill a frame, and so wait for no others.
+constexpr std::size_t kMaxHeldTopologyCount = 64;
+// There a neighbor rarely has a pending record already, unless it is loading the database.
+constexpr std::size_t kMaxUnannouncedCountOnTree = 256;
 
 }  // namespace
 
@@ -31,7 +25,7 @@ Flooder::Flooder(Context& context, Database& database, const RouterSettings& set
 }
 
 void Flooder::reconfigure(const RouterSettings& settings) {
-  synchronizer_.set_record_max_age(settings.timers.record_max_age);
+  synchronizer_.reconfigure(settings);
   timers_ = settings.timers;
   tracker_.reconfigure(settings);
 }
@@ -88,6 +82,10 @@ void Flooder::check_delivery(FloodingNeighbor& neighbor) {
   if (neighbor.role != FloodingRole::kNone) {
     return;
   }
+  if (!carries_topology(neighbor) &&
+      neighbor.digest_monitors.topology.get_peer_digest() == digests_.topology) {
+    neighbor.queues.topology.keep_only_pending(database_.get_unreachable_origins());
+  }
   if (neighbor.digest_monitors.bandwidth.get_peer_digest() == digests_.bandwidth) {
     neighbor.delivery_check.handle_equal_digests(database_, neighbor.queues.bandwidth);
   } else if (context_.overload.allows_retransmission()) {
@@ -104,8 +102,9 @@ void Flooder::set_writable(LinkId link, bool is_writable) {
 
 void Flooder::run_timers(bool is_keepalive_tick) {
   const TimePoint now = context_.now.monotonic;
+  synchronizer_.update_network_size();
   const Synchronizer::Activity activity = synchronizer_.take_activity();
-  if (tracker_.update_topology(activity.has_withdrawal) || activity.has_new_neighbor) {
+  if (tracker_.update_topology(activity.has_withdrawal) || activity.has_neighbor_change) {
     for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
       update_role(neighbor);
     }
@@ -121,9 +120,8 @@ void Flooder::run_timers(bool is_keepalive_tick) {
     restoration_ends_at_ = now + kWithdrawalPriorityTime;
     topology_throttle_.record_first_withdrawal(now);
   }
-  schedule_topology();
-  // A batch that takes several slices is relayed as one.
-  schedule_bandwidth(activity.has_bandwidth_from_parent && !synchronizer_.has_backlog());
+  schedule_topology(take_parent_batch(RecordKind::kTopology));
+  schedule_bandwidth(take_parent_batch(RecordKind::kBandwidth));
 }
 
 bool Flooder::needs_frame(LinkId link) const {
@@ -162,15 +160,32 @@ TimePoint Flooder::get_next_deadline() const {
   return deadline;
 }
 
+// A batch that takes several slices is relayed as one.
+bool Flooder::take_parent_batch(RecordKind kind) {
+  if (synchronizer_.has_backlog()) {
+    return false;
+  }
+  bool has_batch = false;
+  for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
+    has_batch |=
+        std::exchange(neighbor.has_sent_new_records[kind], false) && neighbor.role == FloodingRole::kParent;
+  }
+  return has_batch;
+}
+
 // One timer serves all links, so that their frames share a wake-up.
-void Flooder::schedule_topology() {
+void Flooder::schedule_topology(bool has_records_from_parent) {
   const TimePoint now = context_.now.monotonic;
   bool starts_flush = false;
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
+    if (synchronizer_.is_network_large()) {
+      schedule_topology_on_tree(neighbor, has_records_from_parent);
+    }
     const bool is_due = get_topology_flush_time(neighbor) <= now;
     // The remainder of a queue that did not fit in one frame stays due.
     neighbor.is_flush_due.topology =
-        is_due || (neighbor.is_flush_due.topology && neighbor.queues.topology.has_work());
+        is_due || (neighbor.is_flush_due.topology && has_work(neighbor, RecordKind::kTopology));
+    neighbor.topology_flush_at = is_due ? kNever : neighbor.topology_flush_at;
     starts_flush |= is_due;
   }
   if (starts_flush) {
@@ -178,11 +193,30 @@ void Flooder::schedule_topology() {
   }
 }
 
+// Records go up at once, and down in the root's batch. They cost one frame for each router, and the tree has
+// long paths, so they wait for no repair window or batch of the overload policy.
+void Flooder::schedule_topology_on_tree(FloodingNeighbor& neighbor, bool has_records_from_parent) {
+  const TimePoint now = context_.now.monotonic;
+  const SendQueue& queue = neighbor.queues.topology;
+  TimePoint& flush_at = neighbor.topology_flush_at;
+  if (!has_work(neighbor, RecordKind::kTopology) || neighbor.is_flush_due.topology) {
+    flush_at = kNever;
+  } else if (neighbor.role == FloodingRole::kChild && has_records_from_parent) {
+    flush_at = now;
+  } else if (neighbor.role == FloodingRole::kChild && !queue.has_synchronization() &&
+             queue.get_pending_count() < kMaxHeldTopologyCount && !tracker_.is_update_deferred()) {
+    flush_at = std::min(flush_at,
+                        now + get_downward_hold_time(get_round_interval(timers_), tracker_.get_topology()));
+  } else {
+    flush_at = std::min(flush_at, topology_throttle_.get_next_flush_time(now < restoration_ends_at_));
+  }
+}
+
 void Flooder::schedule_bandwidth(bool has_records_from_parent) {
   const TimePoint now = context_.now.monotonic;
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
     TimePoint& flush_at = neighbor.bandwidth_flush_at;
-    if (!has_bandwidth_work(neighbor)) {
+    if (!has_work(neighbor, RecordKind::kBandwidth)) {
       flush_at = kNever;
     } else if (neighbor.queues.bandwidth.has_synchronization() ||
                (has_records_from_parent && neighbor.role == FloodingRole::kChild)) {
@@ -196,25 +230,56 @@ void Flooder::schedule_bandwidth(bool has_records_from_parent) {
 }
 
 void Flooder::update_role(FloodingNeighbor& neighbor) const {
+  if (neighbor.is_loading) {
+    const Graph& graph = database_.get_graph();
+    const EdgeIndex edge = graph.find_edge(graph.find_node(database_.get_own_router()), neighbor.link);
+    neighbor.is_loading =
+        synchronizer_.is_network_large() && edge != kNoEdge && !graph.get_edge(edge).is_usable;
+  }
   const FloodingRole computed_role = tracker_.get_topology().get_role(neighbor.link);
-  const bool is_fallback = computed_role == FloodingRole::kNone &&
-                           neighbor.delivery_check.is_fallback_active(context_.now.monotonic);
-  const FloodingRole old_role =
-      std::exchange(neighbor.role, is_fallback ? FloodingRole::kPeer : computed_role);
+  const bool is_added =
+      computed_role == FloodingRole::kNone &&
+      (neighbor.is_loading || neighbor.delivery_check.is_fallback_active(context_.now.monotonic));
+  const FloodingRole old_role = std::exchange(neighbor.role, is_added ? FloodingRole::kPeer : computed_role);
   if (old_role != FloodingRole::kNone || neighbor.role == FloodingRole::kNone) {
     return;
   }
   neighbor.delivery_check.cancel_sample(neighbor.queues.bandwidth);
   // The neighbor has received most of this link's backlog on other links.
-  if (neighbor.queues.bandwidth.get_pending_count() > SendQueue::kMaxUnannouncedCount) {
-    neighbor.queues.bandwidth.start_announcing();
+  for (const RecordKind kind : kRecordKinds) {
+    if (neighbor.queues[kind].get_pending_count() > SendQueue::kMaxUnannouncedCount &&
+        (kind == RecordKind::kBandwidth || synchronizer_.is_network_large())) {
+      neighbor.queues[kind].start_announcing();
+    }
   }
+}
+
+bool Flooder::carries_topology(const FloodingNeighbor& neighbor) const {
+  return !synchronizer_.is_network_large() || neighbor.role != FloodingRole::kNone ||
+         tracker_.is_update_deferred();
+}
+
+bool Flooder::has_work(const FloodingNeighbor& neighbor, RecordKind kind) const {
+  const bool is_carried =
+      kind == RecordKind::kTopology ? carries_topology(neighbor) : neighbor.role != FloodingRole::kNone;
+  return is_carried ? neighbor.queues[kind].has_work() : neighbor.queues[kind].has_synchronization();
+}
+
+// Until then digests are expected to differ, on a slow link for a long time. So they are on the other links
+// of a router that loads the database from one neighbor.
+bool Flooder::has_exchanged_all_records(const FloodingNeighbor& neighbor) const {
+  return neighbor.is_writable && !has_work(neighbor, RecordKind::kTopology) &&
+         !has_work(neighbor, RecordKind::kBandwidth) && neighbor.backlog.empty() &&
+         (!synchronizer_.is_network_large() || database_.has_own_adjacency());
 }
 
 TimePoint Flooder::get_topology_flush_time(const FloodingNeighbor& neighbor) const {
   const SendQueue& queue = neighbor.queues.topology;
-  if (!neighbor.is_writable || !queue.has_work()) {
+  if (!neighbor.is_writable || !has_work(neighbor, RecordKind::kTopology)) {
     return kNever;
+  }
+  if (synchronizer_.is_network_large()) {
+    return neighbor.topology_flush_at;
   }
   const bool is_restoring = context_.now.monotonic < restoration_ends_at_;
   const TimePoint flush_time = topology_throttle_.get_next_flush_time(is_restoring);
@@ -233,11 +298,17 @@ bool Flooder::fill_records(FloodingNeighbor& neighbor, wire::Frame& frame, std::
   // The kinds take turns on a link that topology records keep full.
   const bool is_bandwidth_first =
       neighbor.has_skipped_bandwidth && fill_bandwidth(neighbor, frame, remaining_bytes);
-  // Topology records join any frame, whether or not they are due.
+  // In a small network, topology records join any frame, whether or not they are due.
+  const bool is_large = synchronizer_.is_network_large();
   SendQueue& topology_queue = neighbor.queues.topology;
-  const bool has_topology = topology_queue.has_work() && remaining_bytes > 0;
+  const bool has_topology = has_work(neighbor, RecordKind::kTopology) && remaining_bytes > 0 &&
+                            (!is_large || neighbor.is_flush_due.topology);
   if (has_topology) {
-    if (topology_queue.get_pending_count() > SendQueue::kMaxUnannouncedCount) {
+    const bool is_on_tree =
+        is_large && (neighbor.role == FloodingRole::kParent || neighbor.role == FloodingRole::kChild);
+    if (carries_topology(neighbor) &&
+        topology_queue.get_pending_count() >
+            (is_on_tree ? kMaxUnannouncedCountOnTree : SendQueue::kMaxUnannouncedCount)) {
       topology_queue.start_announcing();
     }
     fill_batch(neighbor, RecordKind::kTopology, *frame.mutable_flooding()->mutable_topology(),
@@ -265,8 +336,10 @@ bool Flooder::fill_bandwidth(FloodingNeighbor& neighbor, wire::Frame& frame,
 
 void Flooder::fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::RecordBatch& batch,
                          std::ptrdiff_t& remaining_bytes) {
-  neighbor.queues[kind].fill_batch(database_, kind, batch, remaining_bytes);
-  neighbor.is_flush_due[kind] = neighbor.queues[kind].has_work();
+  neighbor.queues[kind].fill_batch(
+      database_, kind, batch, remaining_bytes,
+      /*includes_pending=*/kind == RecordKind::kBandwidth || carries_topology(neighbor));
+  neighbor.is_flush_due[kind] = has_work(neighbor, kind);
   counters_.copy_counts[kind] += batch.body_sizes_size();
   context_.budget.charge(kEntryUnits * (batch.body_sizes_size() + batch.content_hashes_size()));
   counters_.announcement_count += batch.content_hashes_size();

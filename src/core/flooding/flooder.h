@@ -1,7 +1,8 @@
 // Decides when each neighbor's queues are sent, and builds the flooding part of frames.
 //
-// Topology records travel on every link, because a tree breaks exactly when they matter. Bandwidth records
-// travel in rounds on the flooding topology, and pause after a failure while restoration needs the CPU.
+// Topology records travel on every link, which is the fastest way. In a large network they travel on the
+// flooding topology, which each router updates before it relays them. Bandwidth records travel on it in
+// rounds, and pause after a failure while restoration needs the CPU.
 #pragma once
 
 #include "core/flooding/flood_timing.h"
@@ -45,9 +46,15 @@ class Flooder {
   // Compares the neighbors' digests with the own ones, which each link's next frame then carries.
   void compare_digests();
   void check_delivery(FloodingNeighbor& neighbor);
-  void schedule_topology();
+  // Returns whether the parent has sent new records of `kind` since the last call, and all are installed.
+  bool take_parent_batch(RecordKind kind);
+  void schedule_topology(bool has_records_from_parent);
+  void schedule_topology_on_tree(FloodingNeighbor& neighbor, bool has_records_from_parent);
   void schedule_bandwidth(bool has_records_from_parent);
   void update_role(FloodingNeighbor& neighbor) const;
+  [[nodiscard]] bool carries_topology(const FloodingNeighbor& neighbor) const;
+  [[nodiscard]] bool has_work(const FloodingNeighbor& neighbor, RecordKind kind) const;
+  [[nodiscard]] bool has_exchanged_all_records(const FloodingNeighbor& neighbor) const;
   [[nodiscard]] TimePoint get_topology_flush_time(const FloodingNeighbor& neighbor) const;
   [[nodiscard]] TimePoint get_bandwidth_flush_time(const FloodingNeighbor& neighbor) const;
   bool fill_records(FloodingNeighbor& neighbor, wire::Frame& frame, std::ptrdiff_t remaining_bytes);

@@ -29,11 +29,16 @@ struct FloodingNeighbor {
   bool is_digest_due = false;
   bool has_announced_topology = false;  // Its first summary has ended.
   bool has_skipped_bandwidth = false;   // Topology records filled the last frame.
+  bool is_source = false;               // This router has accepted its offer of a summary.
+  bool is_loading = false;  // It has requested a summary, and gets all records until the link is usable.
+  std::uint32_t offered_router_count = 0;
+  PerKind<bool> has_sent_new_records;  // Since the timers last ran.
   PerKind<bool> is_flush_due;
   FloodingRole role =
       FloodingRole::kNone;  // That of the flooding topology, or kPeer after `delivery_check` has failed.
+  TimePoint topology_flush_at = kNever;  // In a large network.
   TimePoint bandwidth_flush_at = kNever;
-  // The bandwidth queue is kept for links outside the flooding topology too, so a link that joins it is
+  // The queues are kept for links outside the flooding topology too, so a link that joins it is
   // synchronized exactly.
   PerKind<SendQueue> queues;
   PerKind<DigestMonitor> digest_monitors;

@@ -46,6 +46,9 @@ class OriginSet {
     size_ = (bits_ &= kept_bits).count();
   }
 
+  [[nodiscard]] bool contains(OriginIndex origin) const {
+    return origin < bits_.size() && bits_.test(origin);
+  }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] bool empty() const { return size_ == 0; }
 

@@ -42,11 +42,13 @@ void SendQueue::remove_record(OriginIndex origin) {
 }
 
 bool SendQueue::has_synchronization() const {
-  return !required_.empty() || !requests_.empty() || requests_summary_ || is_announcing_ || is_summary_open_;
+  return !required_.empty() || !requests_.empty() || requests_summary_ || is_announcing_ ||
+         is_summary_open_ || offered_router_count_ != 0;
 }
 
 void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::RecordBatch& batch,
-                           std::ptrdiff_t& remaining_bytes) {
+                           std::ptrdiff_t& remaining_bytes, bool includes_pending) {
+  includes_pending |= is_announcing_ || is_summary_open_;
   const auto add_entry = [&](OriginIndex index, bool has_body) {
     const Origin& origin = database.get_origins()[index];
     const Record& record = origin.records[kind];
@@ -68,7 +70,8 @@ void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::Reco
   const auto add_pending_record = [&](OriginIndex index) { return add_entry(index, !is_announcing_); };
 
   batch.set_requests_summary(std::exchange(requests_summary_, false));
-  const bool is_pending_first = has_skipped_pending_ && remaining_bytes > 0;
+  batch.set_offered_router_count(std::exchange(offered_router_count_, 0));
+  const bool is_pending_first = includes_pending && has_skipped_pending_ && remaining_bytes > 0;
   if (is_pending_first) {
     pending_.drain(add_pending_record);
   }
@@ -81,7 +84,7 @@ void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::Reco
     required_.drain([&](OriginIndex index) { return add_entry(index, true); });
   }
   has_skipped_pending_ = !is_pending_first && remaining_bytes <= 0 && !pending_.empty();
-  if (remaining_bytes > 0) {
+  if (includes_pending && remaining_bytes > 0) {
     pending_.drain(add_pending_record);
   }
   is_announcing_ &= !pending_.empty();

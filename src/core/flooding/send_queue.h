@@ -36,24 +36,28 @@ class SendQueue {
   std::vector<OriginIndex> take_pending(std::size_t max_count);
   void add_request(RouterId router) { requests_.push_back(router); }
   void request_summary() { requests_summary_ = true; }
+  void offer_summary(std::uint32_t router_count) { offered_router_count_ = router_count; }
   // Announces the pending records instead of sending their bodies, until none is left.
   void start_announcing() { is_announcing_ = !pending_.empty(); }
   // Tells the neighbor when no pending record is left.
   void start_summary() { is_summary_open_ = true; }
 
+  [[nodiscard]] bool is_pending(OriginIndex origin) const { return pending_.contains(origin); }
   [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
   // Whether there is anything to send besides pending records that have no announcement in progress.
   [[nodiscard]] bool has_synchronization() const;
   [[nodiscard]] bool has_work() const { return !pending_.empty() || has_synchronization(); }
 
-  // Adds entries to `batch` until `remaining_bytes`, which it reduces, is no longer positive.
+  // Adds entries to `batch` until `remaining_bytes`, which it reduces, is no longer positive. Without
+  // `includes_pending`, pending records stay queued, unless they are being announced.
   void fill_batch(const Database& database, RecordKind kind, wire::RecordBatch& batch,
-                  std::ptrdiff_t& remaining_bytes);
+                  std::ptrdiff_t& remaining_bytes, bool includes_pending = true);
 
  private:
   OriginSet pending_;
   OriginSet required_;
   std::vector<RouterId> requests_;
+  std::uint32_t offered_router_count_ = 0;
   bool requests_summary_ = false;
   bool is_announcing_ = false;
   bool is_summary_open_ = false;

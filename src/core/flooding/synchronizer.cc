@@ -34,17 +34,45 @@ RecordVersion get_version(const wire::RecordHeaders& headers, int index, std::ui
 
 }  // namespace
 
-void Synchronizer::add_neighbor(LinkId link) {
-  neighbors_.push_back({.link = link});
-  activity_.has_new_neighbor = true;
-  for (const RecordKind kind : kRecordKinds) {
-    announce_database(neighbors_.back(), kind);
+void Synchronizer::reconfigure(const RouterSettings& settings) {
+  record_max_age_ = settings.timers.record_max_age;
+  max_small_network_size_ = settings.max_small_network_size;
+}
+
+void Synchronizer::update_network_size() {
+  const std::uint32_t router_count = estimate_router_count();
+  if (std::exchange(is_network_large_, router_count > max_small_network_size_) || !is_network_large_) {
+    return;
   }
-  neighbors_.back().queues.topology.start_summary();
+  // A neighbor that is loading too would otherwise wait for the links of both to become usable.
+  const OriginIndex own_origin = database_.find_origin(database_.get_own_router());
+  for (FloodingNeighbor& neighbor : neighbors_) {
+    if (neighbor.offered_router_count == 0) {
+      neighbor.queues.topology.offer_summary(router_count);
+    }
+    if (neighbor.queues.topology.is_pending(own_origin)) {
+      neighbor.queues.topology.add_required(own_origin);
+    }
+  }
+}
+
+void Synchronizer::add_neighbor(LinkId link) {
+  update_network_size();
+  FloodingNeighbor& neighbor = neighbors_.emplace_back(FloodingNeighbor{.link = link});
+  activity_.has_neighbor_change = true;
+  for (const RecordKind kind : kRecordKinds) {
+    is_network_large_ ? queue_database(neighbor, kind) : announce_database(neighbor, kind);
+  }
+  if (is_network_large_) {
+    neighbor.queues.topology.offer_summary(estimate_router_count());
+  } else {
+    neighbor.queues.topology.start_summary();
+  }
 }
 
 void Synchronizer::remove_neighbor(LinkId link) {
   std::erase_if(neighbors_, [link](const FloodingNeighbor& neighbor) { return neighbor.link == link; });
+  choose_source();
   for (const RecordKind kind : kRecordKinds) {
     const std::size_t request_count = requests_[kind].size();
     absl::erase_if(requests_[kind], [link](const auto& entry) { return entry.second.link == link; });
@@ -65,8 +93,12 @@ FloodingNeighbor* Synchronizer::find_neighbor(LinkId link) {
 
 void Synchronizer::flood_record(RecordKind kind, InstalledRecord record) {
   activity_.has_withdrawal |= record.is_withdrawal;
+  const bool is_required =
+      is_network_large_ ? kind == RecordKind::kTopology &&
+                              database_.get_origins()[record.origin].router == database_.get_own_router()
+                        : record.is_withdrawal;
   for (FloodingNeighbor& neighbor : neighbors_) {
-    if (record.is_withdrawal) {
+    if (is_required) {
       neighbor.queues[kind].add_required(record.origin);
     } else {
       neighbor.queues[kind].add_pending(record.origin);
@@ -85,6 +117,14 @@ tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& nei
   }
   if (batch.requests_summary()) {
     announce_database(neighbor, kind);
+    if (kind == RecordKind::kTopology) {
+      neighbor.queues.topology.start_summary();
+      neighbor.is_loading = activity_.has_neighbor_change = true;
+    }
+  }
+  if (batch.offered_router_count() != 0) {
+    neighbor.offered_router_count = batch.offered_router_count();
+    choose_source();
   }
   for (const std::uint64_t router : batch.requested_origins()) {
     if (const OriginIndex origin = database_.find_origin(RouterId{router}); origin != kNoOrigin) {
@@ -194,8 +234,11 @@ void Synchronizer::repeat_requests_before(TimePoint time) {
 }
 
 bool Synchronizer::is_topology_loaded() const {
+  const auto source = std::ranges::find_if(neighbors_, &FloodingNeighbor::is_source);
   return requests_.topology.empty() &&
-         std::ranges::any_of(neighbors_, &FloodingNeighbor::has_announced_topology);
+         (source != neighbors_.end()
+              ? source->has_announced_topology
+              : std::ranges::any_of(neighbors_, &FloodingNeighbor::has_announced_topology));
 }
 
 std::optional<RecordVersion> Synchronizer::take_conflicting_version(RecordKind kind) {
@@ -222,8 +265,7 @@ tl::expected<void, std::string> Synchronizer::handle_record(FloodingNeighbor& ne
     context_.budget.charge(kInstallUnits[kind]);
     flood_record(kind, *installed);
     neighbor.queues[kind].remove_record(installed->origin);
-    activity_.has_bandwidth_from_parent |=
-        kind == RecordKind::kBandwidth && neighbor.role == FloodingRole::kParent;
+    neighbor.has_sent_new_records[kind] = true;
   }
   complete_request(kind, router, version);
   return {};
@@ -267,7 +309,32 @@ bool Synchronizer::is_aged(const Record& record) const {
   return record.unreachable_since <= context_.now.monotonic - get_max_announced_age(record_max_age_);
 }
 
-void Synchronizer::announce_database(FloodingNeighbor& neighbor, RecordKind kind) {
+std::uint32_t Synchronizer::estimate_router_count() const {
+  auto count = static_cast<std::uint32_t>(database_.get_graph().get_nodes().size());
+  for (const FloodingNeighbor& neighbor : neighbors_) {
+    count = std::max(count, neighbor.offered_router_count);
+  }
+  return count;
+}
+
+void Synchronizer::choose_source() {
+  if (neighbors_.empty() || std::ranges::any_of(neighbors_, &FloodingNeighbor::is_source)) {
+    return;
+  }
+  FloodingNeighbor& source =
+      *std::ranges::max_element(neighbors_, {}, &FloodingNeighbor::offered_router_count);
+  if (source.offered_router_count == 0 ||
+      (database_.has_own_adjacency() && 2 * database_.get_origins().size() >= source.offered_router_count)) {
+    return;
+  }
+  source.is_source = true;
+  source.has_announced_topology = false;
+  for (const RecordKind kind : kRecordKinds) {
+    source.queues[kind].request_summary();
+  }
+}
+
+void Synchronizer::queue_database(FloodingNeighbor& neighbor, RecordKind kind) {
   // A record that is about to age out is left out. The neighbor would start its age from 0, and could later
   // hand it back. If its origin becomes reachable again, Database::age_records returns it for flooding.
   const std::span<const Origin> origins = database_.get_origins();
@@ -280,6 +347,10 @@ void Synchronizer::announce_database(FloodingNeighbor& neighbor, RecordKind kind
       neighbor.queues[kind].add_pending(index);
     }
   }
+}
+
+void Synchronizer::announce_database(FloodingNeighbor& neighbor, RecordKind kind) {
+  queue_database(neighbor, kind);
   neighbor.queues[kind].start_announcing();
 }
 

@@ -13,17 +13,21 @@ namespace pomona {
 
 class Synchronizer {
  public:
-  // What new neighbors and installed records ask of the schedule.
+  // What neighbors and installed records ask of the schedule.
   struct Activity {
-    bool has_new_neighbor = false;
+    bool has_neighbor_change = false;
     bool has_withdrawal = false;
-    bool has_bandwidth_from_parent = false;
   };
 
   Synchronizer(Context& context, Database& database) : context_(context), database_(database) {}
-  void set_record_max_age(Duration max_age) { record_max_age_ = max_age; }
+  void reconfigure(const RouterSettings& settings);
 
-  // Starts by announcing the whole database to the neighbor.
+  // In a large network, only a router's own topology record must cross all its links.
+  [[nodiscard]] bool is_network_large() const { return is_network_large_; }
+  // Must follow the installation of records, and the offers of neighbors.
+  void update_network_size();
+
+  // Starts by announcing the whole database to the neighbor. In a large network it only offers to.
   void add_neighbor(LinkId link);
   void remove_neighbor(LinkId link);
   // Returns nullptr unless the adjacency of `link` is up.
@@ -47,7 +51,8 @@ class Synchronizer {
   // Sends each unanswered request from before `time` to another neighbor that has announced the record.
   void repeat_requests_before(TimePoint time);
 
-  // Whether some neighbor has announced its whole topology, and every requested record of it has arrived.
+  // Whether the source, or without one any neighbor, has announced its whole topology, and every requested
+  // record has arrived.
   [[nodiscard]] bool is_topology_loaded() const;
 
   Activity take_activity() { return std::exchange(activity_, {}); }
@@ -73,11 +78,18 @@ class Synchronizer {
                            RecordVersion version);
   void complete_request(RecordKind kind, RouterId router, RecordVersion version);
   [[nodiscard]] bool is_aged(const Record& record) const;
+  // The number of routers in the own graph or in a neighbor's offer, whichever is larger.
+  [[nodiscard]] std::uint32_t estimate_router_count() const;
+  // Accepts one neighbor's offer, unless the database is complete enough for the tree to bring the rest.
+  void choose_source();
+  void queue_database(FloodingNeighbor& neighbor, RecordKind kind);
   void announce_database(FloodingNeighbor& neighbor, RecordKind kind);
 
   Context& context_;
   Database& database_;
   Duration record_max_age_{};
+  std::size_t max_small_network_size_ = RouterSettings{}.max_small_network_size;
+  bool is_network_large_ = false;
   std::vector<FloodingNeighbor> neighbors_;
   std::size_t backlog_turn_ = 0;
   // Unanswered requests. A record that several neighbors announce is requested from only one.

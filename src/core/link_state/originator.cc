@@ -18,10 +18,6 @@ constexpr Duration kMinLinkUpDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxLinkUpDelay = 4 * kMinLinkUpDelay;
 constexpr Duration kLinkUpQuietInterval = 3 * kMaxLinkUpDelay;
 
-// In a larger network, links that come up are advertised on a common tick. When a whole machine returns, the
-// records of its routers then cross the network together, and share their frames at every hop.
-constexpr std::size_t kMaxUnbatchedRouterCount = 1000;
-
 }  // namespace
 
 Originator::Originator(Context& context, const StoredState& stored_state, LocalLinkSource source,
@@ -130,8 +126,10 @@ void Originator::schedule_link_up() {
   }
 }
 
+// When a whole machine returns, the records of its routers then cross the network together, and share their
+// frames.
 void Originator::align_link_up() {
-  if (database_.get_graph().get_nodes().size() > kMaxUnbatchedRouterCount) {
+  if (synchronizer_.is_network_large()) {
     link_up_due_at_ = get_next_tick(context_.now, timers_.bandwidth_pacing_interval);
   }
 }

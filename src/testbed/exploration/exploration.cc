@@ -159,6 +159,11 @@ std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trac
   const Topology topology = generate_topology(random, large_dimension);
   RouterSettings defaults = generate_router_defaults(random);
   defaults.network_id = "explored";
+  // Half of the seeds of the classes 2, 4 and 5 flood as a large network does, from the start or once it has
+  // grown.
+  if (const std::uint64_t seed_class = seed % 16; seed_class == 2 || seed_class == 4 || seed_class == 13) {
+    defaults.max_small_network_size = (seed / 16) % 2 == 0 ? 0 : topology.routers.size() / 2;
+  }
   const SimulatorOptions options = generate_simulator_options(random);
   CheckedSimulator network(topology, make_router_settings(topology, defaults), options, trace);
   if (seed % 2 == 1) {

@@ -397,7 +397,8 @@ TEST(CorruptionTest, NetworkRecoversFromDamagedFrames) {
   }
 }
 
-class RandomFaultTest : public testing::TestWithParam<FloodingPolicy> {
+// The second parameter is max_small_network_size.
+class RandomFaultTest : public testing::TestWithParam<std::tuple<FloodingPolicy, std::size_t>> {
  protected:
   static constexpr int kRouterCount = 30;
 
@@ -439,7 +440,7 @@ class RandomFaultTest : public testing::TestWithParam<FloodingPolicy> {
 TEST_P(RandomFaultTest, DatabasesBecomeExactWithoutSummaryExchange) {
   TestTopology topology = TestTopology::make_mesh(6, 5);
   for (RouterSettings& settings : topology.routers) {
-    settings.flooding = GetParam();
+    std::tie(settings.flooding, settings.max_small_network_size) = GetParam();
   }
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
@@ -467,9 +468,13 @@ TEST_P(RandomFaultTest, DatabasesBecomeExactWithoutSummaryExchange) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Policies, RandomFaultTest,
-                         testing::Values(FloodingPolicy::kTree, FloodingPolicy::kBiconnected,
-                                         FloodingPolicy::kAllLinks),
-                         [](const auto& parameter) { return std::string(get_enum_name(parameter.param)); });
+                         testing::Combine(testing::Values(FloodingPolicy::kTree, FloodingPolicy::kBiconnected,
+                                                          FloodingPolicy::kAllLinks),
+                                          testing::Values(0, 15, RouterSettings{}.max_small_network_size)),
+                         [](const auto& parameter) {
+                           return std::string(get_enum_name(std::get<0>(parameter.param))) + "_up_to_" +
+                                  std::to_string(std::get<1>(parameter.param));
+                         });
 
 TEST(RecordSizeTest, NoticeThatOverflowsTheRecordIsOmittedWithAnAlarm) {
   TestNetwork network(TestTopology::make_line(2));

@@ -1,6 +1,9 @@
 // Counts of frames and record copies. The default policy runs on 600 routers and 2,400 links.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
+#include "core/database/database.h"
 #include "test_network.h"
 
 namespace pomona {
@@ -58,6 +61,82 @@ TEST(FloodingCostTest, TreeCarriesBurstInOneRoundAndCutInFewFrames) {
   });
   EXPECT_LT(cut.frame_count, 8000);
   EXPECT_EQ(network.sum_counter("resynchronizations"), 0);
+}
+
+// 200 routers that count as a large network.
+class LargeFloodingCostTest : public testing::Test {
+ protected:
+  static constexpr int kRouterCount = 200;
+
+  void SetUp() override {
+    network.run_for(4s);
+    ASSERT_TRUE(network.is_converged());
+  }
+
+  void TearDown() override { EXPECT_EQ(network.sum_counter("resynchronizations"), 0); }
+
+  static TestTopology make_topology() {
+    TestTopology topology = TestTopology::make_mesh(kColumnCount, kRouterCount / kColumnCount);
+    for (RouterSettings& settings : topology.routers) {
+      settings.max_small_network_size = kRouterCount / 4;
+    }
+    return topology;
+  }
+
+  // All routers have as many links, so the root has the lowest ID.
+  int find_root() {
+    return std::ranges::min(std::views::iota(0, kRouterCount), {}, [this](int router) {
+      return make_router_id(network.get_router(router).settings.name);
+    });
+  }
+
+  // Returns the number of flood frames.
+  std::uint64_t stop_router_and_converge(int router) {
+    const std::uint64_t old_count =
+        network.sum_counter("flood_frames") - network.get_status(router).counters.at("flood_frames");
+    network.stop_router(router);
+    EXPECT_TRUE(network.run_until_converged(420ms));  // 500 ms, less the delay of a withdrawal.
+    network.run_for(2s);
+    return network.sum_counter("flood_frames") - old_count;
+  }
+
+  TestNetwork network{make_topology()};
+};
+
+TEST_F(LargeFloodingCostTest, LossOfARouterCrossesTheTreeInFewFrames) {
+  EXPECT_LT(stop_router_and_converge((find_root() + kRouterCount / 2) % kRouterCount), 3 * kRouterCount);
+}
+
+TEST_F(LargeFloodingCostTest, LossOfTheRootIsKnownInTime) {
+  stop_router_and_converge(find_root());
+}
+
+TEST_F(LargeFloodingCostTest, RepairedLinkAnnouncesNoDatabase) {
+  network.cut_link(get_test_link(0));
+  network.run_for(2s);
+  const std::uint64_t old_count = network.sum_counter("record_announcements");
+  network.repair_link(get_test_link(0));
+  ASSERT_TRUE(network.run_until_converged(2s));
+  EXPECT_LT(network.sum_counter("record_announcements") - old_count, kRouterCount / 4);
+}
+
+TEST_F(LargeFloodingCostTest, ReturningRouterLoadsTheDatabaseFromOneNeighbor) {
+  const int router = (find_root() + kRouterCount / 2) % kRouterCount;
+  stop_router_and_converge(router);
+  std::set<LinkId> loading_links;
+  network.frame_hook = [&](int /*sender*/, LinkId link, wire::Frame& frame) {
+    const wire::RecordBatch& batch = frame.flooding().topology();
+    if (batch.body_sizes_size() + batch.content_hashes_size() > 16 &&
+        !network.get_link_state(router).get_records().has_own_adjacency()) {
+      loading_links.insert(link);
+    }
+  };
+  const std::uint64_t old_count = network.sum_counter("record_announcements");
+  network.start_router(router);
+  ASSERT_TRUE(network.run_until_converged(2s));
+  EXPECT_EQ(loading_links.size(), 1);
+  // Both ends of its 8 links would announce 15 databases. Those that join the tree still do.
+  EXPECT_LT(network.sum_counter("record_announcements") - old_count, 10 * kRouterCount);
 }
 
 // Returns the record copies of a burst under `policy`, as a multiple of those on a tree.
