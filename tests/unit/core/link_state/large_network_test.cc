@@ -34,10 +34,13 @@ class LargeNetworkTest : public testing::Test {
     unsent_records = records;
     unsent_records.push_back(gateway);
     network.frame_hook = [this](int router, LinkId link, wire::Frame& frame) {
+      if (link != get_test_link(0)) {
+        return;
+      }
       frame.mutable_flooding()->clear_digests();
       // Router 1 must not load the record that stands in for its own.
       frame.mutable_flooding()->mutable_topology()->clear_offered_router_count();
-      if (router == 1 && link == get_test_link(0)) {
+      if (router == 1) {
         add_records(*frame.mutable_flooding()->mutable_topology());
       }
     };
