@@ -57,11 +57,9 @@ void DatagramForwarder::forward_datagram(wire::Datagram datagram) {
   if (Outbox& outbox = outboxes_[link]; outbox.byte_count < kMaxBacklogBytes) {
     outbox.byte_count += byte_count;
     outbox.is_urgent |= datagram.is_urgent();
-    auto position = datagram.is_urgent() ? outbox.datagrams.begin() : outbox.datagrams.end();
-    if (!counts_as_signaling(datagram)) {
-      position = std::find_if_not(position, outbox.datagrams.end(), counts_as_signaling);
-    }
-    outbox.datagrams.insert(position, std::move(datagram));
+    auto& queue = counts_as_signaling(datagram) ? outbox.signaling_datagrams : outbox.other_datagrams;
+    const auto position = datagram.is_urgent() ? queue.begin() : queue.end();
+    queue.insert(position, std::move(datagram));
   }
 }
 
@@ -81,24 +79,20 @@ TimePoint DatagramForwarder::get_send_time(LinkId link) const {
 
 bool DatagramForwarder::is_next_datagram_signaling(LinkId link) const {
   const auto outbox = outboxes_.find(link);
-  return outbox != outboxes_.end() && counts_as_signaling(outbox->second.datagrams.front());
+  return outbox != outboxes_.end() && !outbox->second.signaling_datagrams.empty();
 }
 
 void DatagramForwarder::fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
   Outbox& outbox = outboxes_.at(link);
   std::size_t byte_count = 0;
-  auto datagram = outbox.datagrams.begin();
-  const bool is_signaling = counts_as_signaling(*datagram);
-  for (; datagram != outbox.datagrams.end() && counts_as_signaling(*datagram) == is_signaling &&
-         byte_count < std::min(max_bytes, kFrameBudgetBytes);
-       ++datagram) {
-    byte_count += datagram->ByteSizeLong();
-    *frame.add_datagrams() = std::move(*datagram);
+  auto& queue = outbox.signaling_datagrams.empty() ? outbox.other_datagrams : outbox.signaling_datagrams;
+  for (; !queue.empty() && byte_count < std::min(max_bytes, kFrameBudgetBytes); queue.pop_front()) {
+    byte_count += queue.front().ByteSizeLong();
+    *frame.add_datagrams() = std::move(queue.front());
   }
-  outbox.datagrams.erase(outbox.datagrams.begin(), datagram);
   outbox.byte_count -= byte_count;
   sent_byte_count_ += byte_count;
-  if (outbox.datagrams.empty()) {
+  if (outbox.signaling_datagrams.empty() && outbox.other_datagrams.empty()) {
     outboxes_.erase(link);
     next_send_times_[link] = context_.now.monotonic + kSendGap;
   }

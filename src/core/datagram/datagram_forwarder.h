@@ -2,6 +2,7 @@
 // queries. Each is a hint or is repeated, so a datagram that meets a failed or backlogged link is dropped.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <span>
@@ -44,7 +45,9 @@ class DatagramForwarder {
 
  private:
   struct Outbox {
-    std::vector<wire::Datagram> datagrams;
+    // Urgent datagrams enter at the front, so a backlog delays only those that their senders repeat anyway.
+    std::deque<wire::Datagram> signaling_datagrams;  // They leave first.
+    std::deque<wire::Datagram> other_datagrams;
     std::size_t byte_count = 0;
     bool is_urgent = false;
   };
