@@ -49,7 +49,8 @@ std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQ
 std::optional<Path> PathFinder::find_best_path(const BandwidthView& view, const PathQuery& query,
                                                const RiskSet* discouraged, std::uint64_t max_effort) {
   const auto waypoints = resolve_waypoints(view.get_graph(), query);
-  if (query.source == kNoNode || !waypoints) {
+  if (query.source == kNoNode || !waypoints ||
+      is_reachable(query.source) != is_reachable(query.destination)) {
     return std::nullopt;
   }
   // Pruning long paths needs several labels for each node, and few networks have such paths.

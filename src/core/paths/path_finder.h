@@ -2,6 +2,7 @@
 // distance bounds that its searches share. Results do not depend on the order of hash containers.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "core/model/work_budget.h"
@@ -28,6 +29,14 @@ class PathFinder {
   void prepare_searches();
   // Computes the bounds for all other sources, after which no search depends on the earlier ones.
   void prepare_landmarks();
+
+  // `is_reachable` tells whether usable edges connect a node to the home router. With it, a search across a
+  // partition fails at once, and not after it has visited its whole side.
+  void set_reachability_source(std::function<bool(NodeIndex)> is_reachable) {
+    is_reachable_ = std::move(is_reachable);
+  }
+  // Without a source, only kNoNode is unreachable.
+  [[nodiscard]] bool is_reachable(NodeIndex node) const { return node != kNoNode && is_reachable_(node); }
 
   // Returns the best simple path that meets `query`, in the order that AdmissionLevel states. An unknown
   // source or destination (kNoNode) has no path. Each edge with a `discouraged` risk costs as much as a
@@ -57,6 +66,7 @@ class PathFinder {
   void charge_new_expansions();
 
   WorkBudget* budget_;
+  std::function<bool(NodeIndex)> is_reachable_ = [](NodeIndex /*node*/) { return true; };
   std::unique_ptr<DistanceBounds> bounds_;
   std::unique_ptr<LabelSearch> search_;
   std::uint64_t search_count_ = 0;

@@ -43,6 +43,7 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       disk_fallback_time(now.monotonic + kDiskFallbackDelay) {
   ted.get_ledger_queries().set_adjacency_source(
       [this](LinkId link) { return link_state.is_adjacency_up(link); });
+  ted.get_finder().set_reachability_source(std::bind_front(&LinkState::is_reachable, &link_state));
   add_tasks();
   propagate_log_changes();
   apply_drains();

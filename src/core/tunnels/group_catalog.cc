@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "core/paths/best_values.h"
-
 namespace pomona {
 namespace {
 
@@ -26,18 +24,14 @@ void GroupCatalog::run_due_work() {
     return;
   }
   copy_time_ = kNever;
-  if (list_missing_routers().empty()) {
+  if (!unreachable_groups_.empty() && list_missing_routers().empty()) {
     unreachable_groups_.clear();
   }
-  const auto distances = compute_best_values(
-      graph_, ted_.get_own_node(), 0,
-      [&](std::int64_t, EdgeIndex edge) { return graph_.get_edge(edge).is_usable ? 0 : kNotReached; });
-  context_.budget.charge(distances.size() * kNodeVisitUnits);
-  for (NodeIndex index = 0; index < distances.size(); ++index) {
-    const Node& node = graph_.get_node(index);
-    if (distances[index] != kNotReached) {
-      unreachable_groups_.erase(node.id);
-    } else if (!node.out_edges.empty()) {
+  const PathFinder& finder = ted_.get_finder();
+  absl::erase_if(unreachable_groups_,
+                 [&](const auto& entry) { return finder.is_reachable(graph_.find_node(entry.first)); });
+  for (NodeIndex index = 0; index < graph_.get_nodes().size(); ++index) {
+    if (const Node& node = graph_.get_node(index); !finder.is_reachable(index) && !node.out_edges.empty()) {
       Groups& groups = unreachable_groups_[node.id] = {};
       for (const EdgeIndex edge : node.out_edges) {
         groups.srlgs.insert(graph_.get_srlgs(edge).begin(), graph_.get_srlgs(edge).end());

@@ -12,8 +12,7 @@ namespace pomona {
 
 class GroupCatalog {
  public:
-  GroupCatalog(Context& context, const TeDatabase& ted)
-      : context_(context), ted_(ted), graph_(ted.get_graph()) {}
+  GroupCatalog(Context& context, TeDatabase& ted) : context_(context), ted_(ted), graph_(ted.get_graph()) {}
 
   void handle_graph_changes(const GraphChanges& changes);
   void run_due_work();
@@ -39,7 +38,7 @@ class GroupCatalog {
                                                                      bool is_srlg) const;
 
   Context& context_;
-  const TeDatabase& ted_;
+  TeDatabase& ted_;
   const Graph& graph_;
   // Copies from the records of unreachable routers, which age out.
   absl::flat_hash_map<RouterId, Groups> unreachable_groups_;

@@ -241,10 +241,10 @@ void SetupQueue::wake_blocked_setups() {
         changes.has_topology_change ||
         (changes.has_more_bandwidth && !std::get<Blocked>(setup.state).needs_topology_change);
     // The filter knows nothing of a tunnel's credit for its own reservations, or for those of a partner.
-    if (may_gain &&
-        (changes.has_topology_change || setup.tunnel->active || table_.has_partner(key.tunnel, *setup.demand)
-             ? is_reachable(tail_end)
-             : filter.may_fit(tail_end, setup.demand->spec.bandwidth_mbps, key.priority))) {
+    if (may_gain && ted_.get_finder().is_reachable(tail_end) &&
+        (changes.has_topology_change || setup.tunnel->active ||
+         table_.has_partner(key.tunnel, *setup.demand) ||
+         filter.may_fit(tail_end, setup.demand->spec.bandwidth_mbps, key.priority))) {
       wake_setup(setup);
     } else if (setup.is_restoration() && setup.timer == kNever) {
       review_down_reason(setup, changes.has_lost_links || changes.has_topology_change);
@@ -263,16 +263,6 @@ void SetupQueue::review_down_reason(Setup& setup, bool has_topology_change) {
     setup.explain_at = get_now() + kExplanationDelay;
     set_state(setup, setup.state, setup.explain_at);
   }
-}
-
-// A link that comes up during a wake round starts another one.
-bool SetupQueue::is_reachable(NodeIndex node) {
-  std::vector<Mbps>& reachability = wake_round_->reachability;
-  if (reachability.empty()) {
-    reachability = compute_widest_paths(ted_.get_bandwidth(), ted_.get_own_node(), kLowestPriority,
-                                        AdmissionLevel::kIgnoreBandwidth, 1);
-  }
-  return node < reachability.size() && reachability[node] > 0;
 }
 
 }  // namespace pomona

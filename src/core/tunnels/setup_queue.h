@@ -77,7 +77,6 @@ class SetupQueue : HeadEndPart {
   struct WakeRound {
     Key next_key{};
     TedChanges changes;
-    std::vector<Mbps> reachability;  // By node: positive if it is reachable. Computed at its first use.
   };
 
   static Key make_key(const Setup& setup);
@@ -91,7 +90,6 @@ class SetupQueue : HeadEndPart {
   void wake_answered_setups();
   void wake_blocked_setups();
   void review_down_reason(Setup& setup, bool has_topology_change);
-  [[nodiscard]] bool is_reachable(NodeIndex node);
   [[nodiscard]] TimePoint get_timer_time() const { return timers_.empty() ? kNever : timers_.begin()->first; }
   [[nodiscard]] TimePoint get_search_time() const;
   [[nodiscard]] TimePoint get_wake_time() const;

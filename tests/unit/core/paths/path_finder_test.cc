@@ -34,6 +34,16 @@ TEST_F(SquareTest, ExplanationCountsItsSearchOfTheWholeGraph) {
   EXPECT_GE(budget.get_spent_units() - finder.get_expansion_count(), network.graph.get_nodes().size());
 }
 
+TEST_F(SquareTest, SearchAcrossAPartitionExpandsNoNode) {
+  network.links[0].is_up = network.links[3].is_up = false;
+  network.update_graph();
+  network.finder.set_reachability_source([](NodeIndex node) { return node == 0 || node == 2; });
+  EXPECT_EQ(explain().code, ReasonCode::kUnreachable);
+  EXPECT_EQ(network.finder.get_expansion_count(), 0);
+  query.source = 1;
+  EXPECT_EQ(network.find_path(query), "l1");
+}
+
 TEST_F(SquareTest, FeedbackAndPendingSetupsOverrideTheAdvertisement) {
   const EdgeIndex edge = network.get_edge(1);
   network.view.add_pending(edge, 51);
