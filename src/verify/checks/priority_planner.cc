@@ -13,7 +13,17 @@ class PriorityPlanner {
         usage_(std::move(usage)),
         set_(graph, tunnels),
         holders_(graph.get_direction_count()),
-        held_mbps_(graph.get_direction_count()) {}
+        held_mbps_(graph.get_direction_count()),
+        partition_ids_(graph.get_router_count()) {
+    const auto is_live = [this](DirectionIndex direction) -> bool {
+      return usage_.is_live[get_link_index(direction)];
+    };
+    for (const std::vector<RouterIndex>& partition : find_partitions(graph, is_live)) {
+      for (const RouterIndex router : partition) {
+        partition_ids_[router] = partition.front();
+      }
+    }
+  }
 
   RestorationPlan compute_plan(bool may_preempt) {
     for (std::size_t index = 0; index < tunnels_.size(); ++index) {
@@ -53,20 +63,30 @@ class PriorityPlanner {
     queue_.emplace(tunnels_[index].priority, -tunnels_[index].bandwidth_mbps, index);
   }
 
-  void place_tunnel(std::size_t index, bool may_preempt) {
+  [[nodiscard]] std::optional<Path> find_tunnel_path(std::size_t index, bool may_preempt) const {
     const RoutedTunnel& tunnel = tunnels_[index];
+    // After the loss of a machine, tens of thousands of searches would each visit the whole graph.
+    if (partition_ids_[tunnel.head_end] != partition_ids_[tunnel.tail_end]) {
+      return std::nullopt;
+    }
     auto path = set_.find_path(index, [&](DirectionIndex direction) {
       return usage_.has_capacity(graph_, direction, tunnel.bandwidth_mbps);
     });
-    if (!path && may_preempt && tunnel.priority < kLowestPriority) {
-      path = set_.find_path(index, [&](DirectionIndex direction) {
-        Mbps needed_mbps = tunnel.bandwidth_mbps;
-        for (const Mbps held_mbps : std::span(held_mbps_[direction]).subspan(tunnel.priority + 1)) {
-          needed_mbps -= held_mbps;
-        }
-        return usage_.has_capacity(graph_, direction, needed_mbps);
-      });
+    if (path || !may_preempt || tunnel.priority == kLowestPriority) {
+      return path;
     }
+    return set_.find_path(index, [&](DirectionIndex direction) {
+      Mbps needed_mbps = tunnel.bandwidth_mbps;
+      for (const Mbps held_mbps : std::span(held_mbps_[direction]).subspan(tunnel.priority + 1)) {
+        needed_mbps -= held_mbps;
+      }
+      return usage_.has_capacity(graph_, direction, needed_mbps);
+    });
+  }
+
+  void place_tunnel(std::size_t index, bool may_preempt) {
+    const RoutedTunnel& tunnel = tunnels_[index];
+    std::optional<Path> path = find_tunnel_path(index, may_preempt);
     if (path) {
       for (const DirectionIndex direction : *path) {
         preempt_victims(direction, tunnel.bandwidth_mbps);
@@ -99,6 +119,7 @@ class PriorityPlanner {
   // By direction: the tunnels that are still on their first path, and their bandwidth by priority.
   std::vector<std::vector<std::size_t>> holders_;
   std::vector<std::array<Mbps, kPriorityCount>> held_mbps_;
+  std::vector<RouterIndex> partition_ids_;  // By router.
   std::set<std::tuple<Priority, Mbps, std::size_t>> queue_;
   RestorationPlan plan_;
 };
