@@ -1,6 +1,7 @@
 """Labs that span machines, and `config generate`. Each machine is a loopback address."""
 import json
 import shutil
+import signal
 import stat
 import subprocess
 import time
@@ -182,6 +183,41 @@ def test_run_checks_a_host_again_that_returns_without_a_restart(shares, tmp_path
     assert [cut["mode"] for cut in report["cuts"]] == ["host_loss", "signal"]
     assert report["cuts"][1]["restored_tunnels"] == 3
     assert report["cpu_s"] > 0
+
+
+def start_run_with_remote_cut(lab, tmp_path):
+    """Return the process once it has issued a first cut, which precedes that of r4_r5 by 400 ms."""
+    events = [{"at_ms": 1000, "type": "cut", "link": "r2_r3"}, {"at_ms": 1000, "type": "repair", "link": "r2_r3"},
+              {"at_ms": 1400, "type": "cut", "link": "r4_r5"}]
+    workload = write_workload(tmp_path / "workload", TOPOLOGY, [("t", "r0", "r1", 100)], events)
+    process = subprocess.Popen([POMONA, "--lab", lab.directory, "--json", "lab", "run", workload, "--attach"],
+                               stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    assert any('"cut"' in line for line in process.stderr)
+    return process
+
+
+def list_adjacency_states(lab, router, link):
+    return [event["state"] for event in lab.fetch(router, "events")["events"]
+            if event["kind"] == "adjacency" and event["link"] == link]
+
+
+def test_link_ends_on_another_host_are_armed(shares, tmp_path):
+    with start_run_with_remote_cut(shares["h0"], tmp_path) as process:
+        process.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: shares["h2"].fetch_link("r4", "r4_r5")["state"] == "down")
+        finally:
+            process.send_signal(signal.SIGCONT)
+        report = json.loads(process.communicate(timeout=180)[0])
+    assert (report["violations"], report["observation"]["unarmed_failures"]) == ([], 0)
+    assert shares["h1"].fetch_link("r2", "r2_r3")["state"] == "up"
+
+
+def test_interrupted_run_reverts_the_armed_ends_on_another_host(shares, tmp_path):
+    with start_run_with_remote_cut(shares["h0"], tmp_path) as process:
+        process.send_signal(signal.SIGINT)
+        process.communicate(timeout=180)
+    wait_until(lambda: list_adjacency_states(shares["h2"], "r4", "r4_r5") == ["up", "down", "up"])
 
 
 def test_generated_files_run_a_network_and_stay_the_same(tmp_path, hosts_file, reserve_ports):

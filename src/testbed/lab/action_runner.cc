@@ -18,6 +18,7 @@ using Status = tl::expected<void, std::string>;
 constexpr Duration kSaveDelayAfterCut = 2s;  // The time within which a tunnel counts as restored.
 constexpr Duration kSaveDelayAfterLoad = 1s;
 constexpr Duration kConnectionInterval = 5s;
+constexpr Duration kRevertTimeout = 2s;
 constexpr Duration kRetryInterval = 10ms;
 constexpr Duration kRetryTimeout = 10s;  // A router that is starting does not listen yet.
 
@@ -33,15 +34,26 @@ ActionHandler join_results(std::size_t count, ActionHandler handler) {
   };
 }
 
-// `changes` holds either states or loads. `handler` gets the time at which the router set the states.
-void send_changes(ApiClient& client, const std::string& router, const LinkChanges& changes,
-                  const std::function<void(const ApiResult<std::optional<UnixTime>>&)>& handler,
-                  std::optional<UnixTime> due_time = std::nullopt) {
+std::vector<LinkEmulation> list_link_states(const LinkChanges& changes) {
   std::vector<LinkEmulation> states;
   states.reserve(changes.states.size());
   for (const auto& [link, state] : changes.states) {
     states.push_back({link, state});
   }
+  return states;
+}
+
+// Needs no event loop. A router that does not answer forgets its cuts when it restarts.
+void set_remote_states(const Inventory& inventory, const std::string& router, const LinkChanges& changes) {
+  std::ignore = get_or_throw(ApiClient::create(inventory, {.timeout = kRevertTimeout}))
+                    ->call_router(router, make_emulation_call(list_link_states(changes), std::nullopt));
+}
+
+// `changes` holds either states or loads. `handler` gets the time at which the router set the states.
+void send_changes(ApiClient& client, const std::string& router, const LinkChanges& changes,
+                  const std::function<void(const ApiResult<std::optional<UnixTime>>&)>& handler,
+                  std::optional<UnixTime> due_time = std::nullopt) {
+  const std::vector<LinkEmulation> states = list_link_states(changes);
   SetLoads loads;
   for (const auto& [link, load_mbps] : changes.loads_mbps) {
     loads.loads.push_back({link, load_mbps});
@@ -60,9 +72,10 @@ void send_changes(ApiClient& client, const std::string& router, const LinkChange
 
 }  // namespace
 
-ActionRunner::ActionRunner(boost::asio::io_context& io, const Lab& lab)
+ActionRunner::ActionRunner(boost::asio::io_context& io, const Lab& lab, Duration max_clock_skew)
     : io_(&io),
       lab_(&lab),
+      max_clock_skew_(max_clock_skew),
       client_(get_or_throw(ApiClient::create(io, lab.inventory))),
       faults_(lab.topology),
       announced_faults_(lab.topology),
@@ -134,11 +147,9 @@ bool ActionRunner::can_arm_kill(const std::string& router) {
          std::ranges::none_of(announcements_, [&](const auto& earlier) { return earlier->router == router; });
 }
 
-// The clock of another host may lag, and its cut would then follow an early repair. So it is not armed.
 void ActionRunner::arm_link_ends(const std::shared_ptr<Announcement>& announcement, RouterChanges changes) {
   std::erase_if(changes, [this](const auto& entry) { return !is_running(entry.first); });
   announcement->router_count = changes.size();
-  std::erase_if(changes, [this](const auto& entry) { return !is_local_router(*lab_, entry.first); });
   for (const auto& [router, router_changes] : changes) {
     ++pending_count_;
     send_changes(
@@ -153,6 +164,20 @@ void ActionRunner::arm_link_ends(const std::shared_ptr<Announcement>& announceme
   }
   announcement->sent_changes = std::move(changes);
   unfinished_announcements_.insert(announcement);
+}
+
+// The clock of another host may lag, and its armed cut would then follow an early repair.
+void ActionRunner::hold_remote_routers(const Announcement& announcement) {
+  const auto wait_for_clock = [this,
+                               time = announcement.time + max_clock_skew_](const ActionHandler& finish) {
+    const auto timer = std::make_shared<boost::asio::steady_timer>(*io_, time - read_wall_clock());
+    timer->async_wait([timer, finish](const auto& /*error*/) { finish({}); });
+  };
+  for (const auto& [router, changes] : announcement.sent_changes) {
+    if (!is_local_router(*lab_, router)) {
+      queue_step(router, wait_for_clock, track_background_step());
+    }
+  }
 }
 
 ActionHandler ActionRunner::finish_announcement(const std::shared_ptr<Announcement>& announcement,
@@ -178,11 +203,17 @@ ActionHandler ActionRunner::finish_announcement(const std::shared_ptr<Announceme
 
 void ActionRunner::revert_armed_ends() {
   for (const auto& announcement : std::exchange(unfinished_announcements_, {})) {
-    worker_.submit_job([time = announcement->time] { std::this_thread::sleep_until(time); },
+    worker_.submit_job([time = announcement->time + max_clock_skew_] { std::this_thread::sleep_until(time); },
                        track_background_step());
     for (const auto& [router, ends] : announcement->sent_changes) {
-      merge_link_changes(unsaved_changes_[router], get_current_states(router, ends));
-      save_router_changes(router, true, track_background_step());
+      const LinkChanges changes = get_current_states(router, ends);
+      if (is_local_router(*lab_, router)) {
+        merge_link_changes(unsaved_changes_[router], changes);
+        save_router_changes(router, true, track_background_step());
+      } else {
+        worker_.submit_job(std::bind_front(set_remote_states, std::cref(lab_->inventory), router, changes),
+                           track_background_step());
+      }
     }
   }
 }
@@ -204,8 +235,10 @@ void ActionRunner::record_remote_action(const WorkloadAction& action) {
 }
 
 void ActionRunner::apply_action(const WorkloadAction& action, ActionHandler handler) {
+  std::shared_ptr<Announcement> announcement;
   if (!announcements_.empty()) {
-    handler = finish_announcement(announcements_.front(), std::move(handler));
+    announcement = announcements_.front();
+    handler = finish_announcement(announcement, std::move(handler));
     announcements_.pop_front();
   }
   if (const auto* load = std::get_if<SetLoadAction>(&action)) {
@@ -216,6 +249,9 @@ void ActionRunner::apply_action(const WorkloadAction& action, ActionHandler hand
     apply_process_action(*router, action, std::move(handler));
   } else {
     apply_cut_or_repair(action, std::move(handler));
+  }
+  if (announcement) {
+    hold_remote_routers(*announcement);
   }
 }
 

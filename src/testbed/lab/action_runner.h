@@ -19,7 +19,7 @@ namespace pomona {
 class ActionRunner {
  public:
   // `lab` must outlive the runner.
-  ActionRunner(boost::asio::io_context& io, const Lab& lab);
+  ActionRunner(boost::asio::io_context& io, const Lab& lab, Duration max_clock_skew);
 
   // If `action` is a cut or a kill, adds its routers to those that open_connections connects to.
   void prepare_action(const WorkloadAction& action);
@@ -36,7 +36,7 @@ class ActionRunner {
   [[nodiscard]] bool was_action_armed() const { return was_action_armed_; }
   [[nodiscard]] const std::map<std::string, UnixTime>& get_applied_times() const { return applied_times_; }
 
-  // For an interrupted run: makes the ends of unfinished armed actions reload their states after they strike.
+  // For an interrupted run: sets the ends of unfinished armed actions back after they strike.
   void revert_armed_ends();
 
   // Writes the changes that are still waiting to the lab's files.
@@ -61,6 +61,7 @@ class ActionRunner {
   };
 
   void arm_link_ends(const std::shared_ptr<Announcement>& announcement, RouterChanges changes);
+  void hold_remote_routers(const Announcement& announcement);
   bool can_arm_kill(const std::string& router);
   // Returns both ends of the links of a cut or a repair, or the far ends of the links of a kill.
   [[nodiscard]] RouterChanges collect_end_states(const WorkloadAction& action,
@@ -85,6 +86,7 @@ class ActionRunner {
 
   boost::asio::io_context* io_;
   const Lab* lab_;
+  Duration max_clock_skew_;
   std::unique_ptr<ApiClient> client_;
   FaultState faults_;
   FaultState announced_faults_;

@@ -29,7 +29,7 @@ struct LabTestbed::State {
                    .has_remote_routers = lab.plan.hosts.size() > 1,
                    .core_count = count_usable_cores(),
                    .max_clock_skew = max_clock_skew},
-        actions(io, lab) {}
+        actions(io, lab, max_clock_skew) {}
 
   TestbedProperties properties;
   ActionRunner actions;
