@@ -19,7 +19,7 @@ so a router that sleeps to batch its inputs sleeps on, as it would with a real l
 | What if the arming call arrives late? | The router refuses a time in the past | Applying it at once: after a pause it could follow the repair |
 | A router's loss | A thread sends SIGKILL at the time. The neighbors are armed with a loss of signal, and set back once the process has exited | SIGKILL alone: the process needs a core to die, and closes its sockets last (the kill was confirmed after 26 to 39 ms at full size). Arming `signal` and `up` together: a neighbor could reconnect to the dying process |
 | A site's loss | Each of its outer links is armed with the same time | |
-| Ends on other hosts | Not armed | With a lagging clock, the cut could follow an early repair. Arming them needs the lab to hold later commands for the clock skew |
+| Ends on other hosts | Armed too, and later commands wait for the clock skew, or a lagging host's cut could follow an early repair | Not arming them, as at first: a command took up to 1 s to reach a saturated host |
 | The history | An armed action is dated from its time, the replay waits for it, and an earlier action that is issued late is dated no later | |
 
 ## The matrix
