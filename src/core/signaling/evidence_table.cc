@@ -10,8 +10,10 @@ using std::chrono::milliseconds;
 
 // Covers the rounding of an age and the drift between two clocks.
 constexpr milliseconds kAgeMargin{1};
-// While evidence is overdue, a router looks for newer evidence at least this often.
-constexpr milliseconds kMaxRetryInterval{20};
+// The early keepalives that are due within this time share one wake-up. It is below kMaxHopAllowance.
+constexpr milliseconds kEarlyTickInterval{50};
+// Between two looks for evidence that is late, and two parts of a list that exceeds the send window.
+constexpr milliseconds kMinRetryInterval{20};
 
 // From the highest limit of a head-end until the expiry.
 constexpr Duration kEvidenceSlack = kMaxEvidenceAge - kTargetEvidenceAge;
@@ -184,7 +186,7 @@ std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t 
     for (const Label label : link.labels) {
       schedule_tick(entries_[label], link, now);
     }
-    link.tick_time = std::max(link.tick_time, now + kMaxRetryInterval);
+    link.tick_time = std::max(link.tick_time, now + kMinRetryInterval);
   }
   return ages;
 }
@@ -226,8 +228,12 @@ void EvidenceTable::handle_ages(LinkId out_link, std::span<const std::uint32_t> 
 
 std::vector<LinkId> EvidenceTable::take_due_links(TimePoint now) {
   std::vector<LinkId> due_links;
+  if (std::ranges::all_of(links_, [now](const auto& entry) { return entry.second.tick_time > now; })) {
+    return due_links;
+  }
   for (auto& [id, link] : links_) {
-    if (link.tick_time <= now && check_keepalive_due(link, now)) {
+    if (link.tick_time <= (link.is_list_partial ? now : now + kEarlyTickInterval) &&
+        check_keepalive_due(link, now)) {
       link.tick_time = kNever;
       due_links.push_back(id);
     }
@@ -241,7 +247,7 @@ bool EvidenceTable::check_keepalive_due(LinkEntries& link, TimePoint now) {
            const Entry& entry = entries_[label];
            schedule_tick(entry, link, now);
            has_late_evidence_ |= is_evidence_late(entry, TimePoint(), now);
-           return get_due_time(entry) <= now &&
+           return get_due_time(entry) <= now + kEarlyTickInterval &&
                   std::min(entry.confirmed_at, link.timing.received_at) > entry.listed_evidence;
          });
 }
@@ -257,7 +263,7 @@ TimePoint EvidenceTable::get_lateness_check_time() const {
   if (batching_delay_ > Duration{} || change_time_ == kNever || change_time_ == TimePoint::min()) {
     return kNever;
   }
-  return std::max(change_time_ - kEvidenceSlack, lateness_checked_at_ + kMaxRetryInterval);
+  return std::max(change_time_ - kEvidenceSlack, lateness_checked_at_ + kMinRetryInterval);
 }
 
 std::vector<LinkId> EvidenceTable::take_late_links(TimePoint now) {
@@ -353,16 +359,14 @@ void EvidenceTable::schedule_tick(const Entry& entry, LinkEntries& link, TimePoi
   if (now >= entry.listed_evidence + kMaxEvidenceAge) {
     return;
   }
-  const TimePoint due_time = get_due_time(entry);
-  const milliseconds allowance(entry.hop_allowance_ms);
-  const Duration retry_interval = std::min(kMaxRetryInterval, allowance - 2 * kAgeMargin);
-  Duration delay = std::max(due_time - now, retry_interval);
-  // A wake-up for each link would add to the lag. The step leaves a part of the allowance for the wake-up.
-  if (const Duration step = std::min<Duration>(batching_delay_, allowance * 5 / 6);
-      step > kMaxRetryInterval) {
-    delay = (delay + step - Duration(1)) / step * step;
+  const milliseconds max_interval = milliseconds(entry.hop_allowance_ms) - 2 * kAgeMargin;
+  TimePoint time = std::max(get_due_time(entry), now + std::min(kEarlyTickInterval, max_interval));
+  // Evidence that is past its unreduced limit, as after a long bypass, must gain time at each hop.
+  if (batching_delay_ == Duration{}) {
+    const TimePoint limit_time = entry.listed_evidence + milliseconds(entry.age_limit_ms);
+    time = std::min(time, std::max(limit_time, now + kMinRetryInterval));
   }
-  link.tick_time = std::min(link.tick_time, now + delay);
+  link.tick_time = std::min(link.tick_time, time);
 }
 
 // The age counts back from the arrival of the frame that the outgoing one echoes. The neighbor subtracts it
