@@ -74,3 +74,23 @@ The simulator's `LossyRing`: 12 bursts of 4 tunnels from each router, over 60 s.
 | ... without the separate datagrams | 18, 0, 12, 3 | 191, 101, 134, 143 | 19, 27, 155, 257 | 233, 364, 368, 288 |
 
 I had guessed that the stalls also shrink the send window until it holds the ages back. Ignoring the link's measured rate changed nothing in these runs, so the window was left alone.
+The table precedes two refinements: a router asks only once for the same evidence, and gets no answer if it has missed nothing. `LossyRing` keeps the first and third columns.
+
+On 4 cores beside builds, the initial load, a cut and a burst then had 5 violations. The whole workload had over 5,476 before, in one run each. With 80 of 600 routers lost in a burst on 16 cores, 27,837 and 63,887 violations became 2,216.
+Lower age limits had made most lists urgent, their frames woke the receivers, and that lag kept the limits low.
+
+## Early keepalives that share a wake-up
+
+Each link had its own time for an early keepalive, and looked for newer evidence every 20 ms once it was due. One idle lab of `pomona-600` on 16 busy cores, with the variants switched at run time, 4 s each.
+The cores vary by a tenth, and include the queries for the counters.
+
+| Interval; look-ahead; advance of a tick, ms | Wake-ups a second | Datagrams | Cores | With limits lower by 300 ms: wake-ups | Datagrams | Cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20; 0; 100, as before | 4,100 | 28,700 | 1.13 | 6,500 | 33,200 | 1.46 |
+| 20; 0; 0 | 6,000 | 28,200 | 1.33 | 7,800 | 31,200 | 1.52 |
+| 50; 0; 100 | | | | 5,000 | 32,500 | 1.27 |
+| **50; 50; 100** | 4,600, with a round of probes of the replicas | 28,400 | 1.11 | 4,700 | 32,000 | 1.27 |
+| 50; 50; 0 | 5,100 | 28,100 | 1.19 | 6,100 | 31,700 | 1.42 |
+
+So the lower limits of a late router cost 14% instead of 29%, and an idle network gains nothing. I had expected advanced ticks to cost more than they save; they do not.
+An interval of 50 ms for all evidence failed `RepairEvidence.StaysFreshAfterALongBypass`: evidence that is past its unreduced limit must gain time at each hop, so it keeps 20 ms.

@@ -35,3 +35,20 @@ So short timers are for the links that ask, and no default follows the round tri
 
 **A mistake.** The grace for a router's own lag also fell at once. A router previews its waiting keepalives only for a link that is about to expire, and the grace fell after that preview. So it ended several adjacencies at a time,
 whose keepalives it held. A lower grace now applies from the next arrival.
+
+## Stall notices
+
+**Problem.** Every protection against a late router was a guess from earlier lateness, so a first stall defeated them all. With 80 of 600 routers lost in a burst, one hub stalled while two of its
+neighbors ran on time, and these ended their adjacencies. With short timers, any first slice of 40 ms did the same.
+
+| Option | |
+| --- | --- |
+| A thread that sends all keepalives | It needs the leases and the evidence, so a lock, which a preempted event loop would hold |
+| Announce a longer time before heavy work | The router does not know when it will wait for a core |
+| **A thread that sends one datagram when the loop is late** | It shares only sealed bytes, and never runs on a router that is on time. It has used no CPU time, so the kernel runs it at once |
+
+- The loop seals the notices with the link's own key, again after every 24 datagrams, which keeps them in the replay window. So the thread needs no key and no cryptography.
+- Each notice is sent once, so a hung loop gets 3 s and no more. `SIGSTOP` stops the thread too, so a paused router is detected as before. P3 rests on evidence, which a notice does not renew.
+- The stalled router's own leases lack echoes too. It counts its own notice only after 250 ms more: otherwise the repairs for one link of a silent conduit would suspend the timers of the others.
+- The cost is one `timerfd_settime` for each tick, and 4% more sealed datagrams.
+- A stall of the virtual core stops the timer as well. The simulator has no such thread, so it still tests the older protections alone.

@@ -1,5 +1,5 @@
 # busy_head_end_outlasts_short_hold_time
-Status: open for links whose delay takes most of a lease's slack; the regression against 0.2.0 is fixed
+Status: fixed
 - **Found by:** a developer (a model), from a tester's lead.
 - **Trigger:** Timers of 20 and 60 ms. A head-end with 7,000 tunnels gets a batch of 12,000 more, and then a link further along their path is cut.
 - **Symptom:** Its neighbor's lease expired in every run.
@@ -21,6 +21,6 @@ Status: open for links whose delay takes most of a lease's slack; the regression
 
 - **Cost:** With these timers, 3,000 repairs over links of 8 ms take 0.18 s instead of 0.13 s, and 19,000 take 1.0 s instead of 0.6 s.
 - **Later:** [A separate timer for silence](../link-timers.md) replaced the limit on signaling and its cost. It counts from a frame's arrival, and grows with the payload in flight and with either end's lag. The script then passed 8 of 8 runs on two cores.
-- **What remains:** The slack is 40 ms, which the first long slice or wait for a core can exceed before its router has announced anything.
+- **Last cause:** The slack is 40 ms, which the first long slice or wait for a core could exceed before its router had announced anything. [Stall notices](../link-timers.md#stall-notices) cover that.
 - **Also tried:** [Not batching after a read that fills the buffer](../../experiments/read-backlog.patch) did not end the losses during the batch, and [600 overloaded routers](overload_collapses_network.md#under-steal-time-and-on-3-cores) did worse with it.
-- **Test:** `Keepalives.LateRouterAnnouncesLongerTimersUntilItIsOnTimeAgain`. `tests/known_issues/scripts/busy_head_end_outlasts_short_hold_time.py` has the links of 8 ms, and failed in 3 of 8 runs before that timer.
+- **Tests:** `Keepalives.LateRouterAnnouncesLongerTimersUntilItIsOnTimeAgain`, and `test_adjacency_outlasts_a_stall_of_the_event_loop_but_not_a_hang`, which fails without the notices. The script with links of 8 ms passed three runs on one core with them and three without, so it was removed.

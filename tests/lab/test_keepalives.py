@@ -1,10 +1,49 @@
 """Keepalive datagrams between real processes, and the timers of one link."""
+import contextlib
+import ctypes
 import json
+import os
 import re
 import socket
 import time
+from pathlib import Path
 
-from lab_harness import make_link, make_topology
+import pytest
+from lab_harness import make_link, make_topology, wait_until
+
+PTRACE_DETACH = 17
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+
+
+@contextlib.contextmanager
+def stall_main_thread(process_id):
+    """Stop the event loop, but no other thread, as a long wait for a core does."""
+    ptrace = ctypes.CDLL(None).ptrace
+    if ptrace(PTRACE_SEIZE, process_id, None, None) != 0:
+        pytest.skip("needs the right to trace a router")
+    ptrace(PTRACE_INTERRUPT, process_id, None, None)
+    os.waitpid(process_id, 0)
+    try:
+        yield
+    finally:
+        ptrace(PTRACE_DETACH, process_id, None, None)
+
+
+@pytest.mark.parametrize("timers", [{}, {"keepalive_interval_ms": 100, "hold_time_ms": 400}])
+def test_adjacency_outlasts_a_stall_of_the_event_loop_but_not_a_hang(create_lab, timers):
+    lab = create_lab(make_topology([make_link("a", "b", **timers), make_link("b", "c", **timers)]))
+    process_id = next(process_id for process_id in lab.list_process_ids()
+                      if str(lab.get_config_path("b")) in Path(f"/proc/{process_id}/cmdline").read_text())
+    time.sleep(1)
+
+    with stall_main_thread(process_id):
+        time.sleep(2)
+    time.sleep(1)
+    assert [lab.fetch(router, "status")["counters"]["adjacency_losses"] for router in "abc"] == [0, 0, 0]
+
+    with stall_main_thread(process_id):
+        wait_until(lambda: lab.fetch("a", "status")["counters"]["adjacency_losses"] == 1, timeout_s=10)
 
 
 def test_long_link_keeps_its_adjacency_under_packet_loss(create_lab):

@@ -44,6 +44,8 @@ class Adjacency {
   bool detect_duplicate_neighbor(const wire::Frame& frame, TimePoint now);
   // Requires a connection. See Lease::extend_term.
   void extend_lease(const wire::Lease& message, TimePoint now);
+  // Requires a connection. The notice is an empty datagram: an end runs, but its event loop is stalled.
+  void handle_stall_notice(TimePoint arrival_time);
   // The arguments apply until the next tick.
   void handle_keepalive_tick(LeaseGrace grace = {}, bool is_overloaded = false);
   void raise_max_renewal_grace(Duration grace);
@@ -140,6 +142,7 @@ class Adjacency {
     TimePoint expiry;  // update_expiry computes these two.
     TimePoint poll_time = kNever;
     TimePoint heartbeat_time = kNever;
+    TimePoint stall_time = TimePoint::min();   // Of the last stall notice.
     std::vector<std::uint32_t> repeated_ages;  // From finish_frame, for add_due_datagram.
     std::uint64_t sent_signaling_count = 0;    // The frames with signaling.
     std::uint64_t received_signaling_count = 0;

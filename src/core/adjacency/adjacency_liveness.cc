@@ -14,6 +14,8 @@ constexpr int kTermPerRenewalAge = 4;
 constexpr int kRenewalAgeDecayDivisor = 8;
 // TCP retransmits a segment three times within this, on a link of 150 ms.
 constexpr Duration kStreamTimeout = std::chrono::seconds(4);
+// What a stall notice adds to a lease, until the link has worked in both directions again.
+constexpr Duration kStallGrace = std::chrono::seconds(3);
 // Four times what a peer needs to handle a byte of signaling.
 constexpr Duration kPayloadByteTime{1};
 
@@ -93,6 +95,10 @@ void Adjacency::check_delivery(const wire::Lease& message, TimePoint now, const 
 }
 
 void Adjacency::extend_lease(const wire::Lease& message, TimePoint now) {
+  if (message.timestamp_us() == 0) {
+    handle_stall_notice(now);
+    return;
+  }
   apply_peer_timers(message);
   const TimePoint old_expiry = connection_->lease.get_expiry();
   connection_->lease.extend_term(message, now, get_lease_timers(get_negotiated_timers()));
@@ -100,6 +106,12 @@ void Adjacency::extend_lease(const wire::Lease& message, TimePoint now) {
   if (connection_->lease.is_newest(message)) {
     restart_silence_timer(message, now);
   }
+  update_expiry();
+}
+
+void Adjacency::handle_stall_notice(TimePoint arrival_time) {
+  connection_->stall_time = std::max(connection_->stall_time, arrival_time);
+  connection_->silence.record_arrival(arrival_time, {});
   update_expiry();
 }
 
@@ -119,7 +131,7 @@ void Adjacency::record_renewal(TimePoint old_expiry, TimePoint now) {
 void Adjacency::restart_silence_timer(const wire::Lease& message, TimePoint arrival_time) {
   const Timers timers = get_negotiated_timers();
   Duration hold_time{};
-  if (message.hold_time_ms() != 0) {
+  if (message.hold_time_ms() != 0 && arrival_time > connection_->stall_time) {
     hold_time = std::max<Duration>(std::chrono::milliseconds(message.hold_time_ms()), timers.hold_time);
     hold_time +=
         connection_->datagrams.has_recent_loss(arrival_time) ? 2 * timers.keepalive_interval : Duration{};
@@ -137,7 +149,9 @@ void Adjacency::update_expiry() {
   // A lease starts a round trip before its renewal arrives, and a poll needs that time back.
   const Duration round_trip =
       uses_datagrams ? std::min(window.get_base_round_trip(), kMaxHoldTime / 2) : Duration{};
-  const Duration grace = std::max(grace_.base, std::min(connection.renewal_grace, grace_.max_renewal_grace));
+  const bool is_stalled = connection.lease.get_last_echo_time() < connection.stall_time;
+  const Duration grace = std::max({grace_.base, std::min(connection.renewal_grace, grace_.max_renewal_grace),
+                                   is_stalled ? kStallGrace : Duration{}});
   const Timers timers = get_negotiated_timers();
   connection.expiry =
       connection.lease.get_expiry() + (connection.is_outbound_broken ? Duration{} : grace + round_trip);

@@ -114,6 +114,10 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
 bool AdjacencyTable::handle_datagram(LinkId link, wire::Frame& frame, TimePoint arrival_time,
                                      std::ptrdiff_t network_link_count) {
   Adjacency* adjacency = find_adjacency(link);
+  if (adjacency != nullptr && adjacency->is_connected() && !frame.has_lease()) {
+    adjacency->handle_stall_notice(std::min(arrival_time, context_.now.monotonic));
+    return adjacency->is_up();
+  }
   // Only a peer that has resumed sends a datagram. Its lease must not wait for the stream to say so too.
   const bool is_resuming =
       adjacency != nullptr && adjacency->get_retained() && adjacency->get_protocol_version() != 0;

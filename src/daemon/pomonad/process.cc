@@ -1,9 +1,7 @@
 #include "daemon/pomonad/process.h"
 
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
-#include <sys/syscall.h>
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
@@ -11,6 +9,7 @@
 #include <thread>
 
 #include "core/model/invariant.h"
+#include "daemon/transport/time_slice.h"
 
 namespace pomona {
 
@@ -36,22 +35,7 @@ ReceivedSignal SignalReceiver::take_signal() const {
 }
 
 void request_short_time_slice() {
-  // As in sched_setattr(2). The kernel's header conflicts with <sched.h>.
-  struct {
-    std::uint32_t size;
-    std::uint32_t policy;
-    std::uint64_t flags;
-    std::int32_t nice;
-    std::uint32_t priority;
-    std::uint64_t runtime_ns;
-    std::uint64_t deadline_ns;
-    std::uint64_t period_ns;
-  } attributes{};
-  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0 &&
-      attributes.policy == SCHED_OTHER) {
-    attributes.runtime_ns = 2'000'000;
-    syscall(SYS_sched_setattr, 0, &attributes, 0);
-  }
+  request_time_slice(std::chrono::milliseconds(2));
 }
 
 void request_precise_timeouts() {

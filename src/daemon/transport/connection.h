@@ -74,6 +74,7 @@ class Connection {
   // The peer's datagrams that are due after this time never arrive.
   [[nodiscard]] TimePoint get_cut_time() const { return cut_time_; }
   [[nodiscard]] bool is_passing() const { return outgoing_.is_passing(); }
+  [[nodiscard]] Duration get_emulated_delay() const { return outgoing_.get_delay(); }
   [[nodiscard]] bool is_local() const { return is_local_; }
   [[nodiscard]] const TlsChannel& get_tls() const { return *tls_; }
   [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }

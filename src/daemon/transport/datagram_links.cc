@@ -15,6 +15,10 @@ constexpr std::size_t kBatchSize = 24;
 constexpr int kMaxBatchesPerRead = 64;
 // The keepalives of more links could overflow the socket between two ticks.
 constexpr std::size_t kMaxDeferredLinkCount = 32;
+// With one more list of ages, a stall notice is still within the peer's replay window.
+constexpr std::uint8_t kMaxNoticeAge = 24;
+// A stall that ends sooner after its notice leaves a lease enough time.
+constexpr Duration kLongStallTime = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -64,6 +68,7 @@ void DatagramLinks::add_connection(LinkId link, Connection& connection) {
                     .is_dialed = is_dialed,
                     .sealer = DatagramSealer(make_source(!is_dialed)),
                     .opener = DatagramOpener(make_source(is_dialed))});
+  are_notices_valid_ = false;
   update_watch();
 }
 
@@ -73,6 +78,7 @@ void DatagramLinks::remove_connection(const Connection& connection) {
     std::erase_if(outgoing_, is_of_link);
     std::erase_if(incoming_, is_of_link);
     links_.erase(link);
+    are_notices_valid_ = false;
     update_watch();
   }
 }
@@ -113,6 +119,7 @@ void DatagramLinks::queue_datagram(LinkId link, std::string_view payload, TimePo
 
 void DatagramLinks::seal_datagram(Link& link, const DatagramContent& content) {
   link.sealer.seal_datagram(content, sealed_bytes_);
+  are_notices_valid_ &= ++link.notice_age < kMaxNoticeAge;
   sealed_.push_back(
       {link.socket->descriptor.get(), link.address, kDatagramEnvelopeBytes + content.payload.size()});
 }
@@ -164,7 +171,39 @@ TimePoint DatagramLinks::get_next_deadline() const {
                            : std::ranges::min_element(outgoing_, {}, &HeldDatagram::due_time)->due_time;
 }
 
+void DatagramLinks::update_stall_notices() {
+  if (!announcer_ || (std::exchange(are_notices_valid_, true) && !announcer_->has_sent_notices())) {
+    return;
+  }
+  std::vector<StallNotice> notices;
+  for (Link& link : links_) {
+    link.notice_age = 0;
+    if (link.address.length != 0 && link.connection->is_passing()) {
+      notices.push_back({.socket = link.socket->descriptor.get(),
+                         .address = link.address.widen(),
+                         .emulated_delay = link.connection->get_emulated_delay()});
+      link.sealer.seal_datagram({}, notices.back().bytes);
+    }
+  }
+  announcer_->set_notices(std::move(notices));
+}
+
+void DatagramLinks::set_keepalive_deadline(TimePoint time, Duration timeout) {
+  if (!announcer_) {
+    announcer_.emplace();
+  }
+  announcer_->set_deadline(std::max(time, read_monotonic_clock()), timeout);
+  update_stall_notices();
+}
+
 void DatagramLinks::read_datagrams() {
+  // The neighbors wait, but have had no recent frame to echo. So this end's leases must wait too.
+  if (const TimePoint time = announcer_ ? announcer_->take_send_time() : kNever;
+      time != kNever && time + kLongStallTime <= read_monotonic_clock()) {
+    for (const Link& link : links_) {
+      report_datagram(link, {}, time);
+    }
+  }
   if (!incoming_.empty()) {
     const TimePoint now = read_monotonic_clock();
     for (HeldDatagram& datagram : incoming_) {
@@ -221,6 +260,7 @@ void DatagramLinks::handle_datagram(std::span<unsigned char> datagram, const Add
   }
   ++environment_.counters.frames_received;
   if (!link->is_dialed && link->opener.get_highest_sequence() > old_sequence) {
+    are_notices_valid_ &= link->address.length != 0;
     link->address = source;
   }
   const TimePoint due_time = content->due_time_us == 0 ? now : TimePoint(Duration(content->due_time_us));

@@ -12,6 +12,7 @@
 #include "daemon/transport/connection.h"
 #include "daemon/transport/datagram_cipher.h"
 #include "daemon/transport/sockets.h"
+#include "daemon/transport/stall_announcer.h"
 
 namespace pomona {
 
@@ -38,10 +39,17 @@ class DatagramLinks {
   void queue_datagram(LinkId link, std::string_view payload, TimePoint now);
   // Sends the queued datagrams that are due.
   void flush_datagrams(TimePoint now);
-  // Reports the datagrams that have arrived.
+  // Reports the datagrams that have arrived. After a long stall, each link also reports its own notice.
   void read_datagrams();
   // When flush_datagrams next has a datagram to send, or kNever.
   [[nodiscard]] TimePoint get_next_deadline() const;
+
+  // Unless this is called again, each link gets an empty datagram `timeout` after `time`. See StallAnnouncer.
+  void set_keepalive_deadline(TimePoint time, Duration timeout);
+  // The emulation has changed for a link.
+  void invalidate_stall_notices() { are_notices_valid_ = false; }
+  // Seals new notices if the last ones are sent or invalid.
+  void update_stall_notices();
 
   // These serve the datagrams of a restart. `link` has a connection.
   [[nodiscard]] DatagramRoute get_route(LinkId link);
@@ -73,7 +81,8 @@ class DatagramLinks {
     Socket* socket = nullptr;
     Address address;  // The acceptor learns it from the dialer's datagrams.
     bool is_dialed = false;
-    bool is_local = false;  // As of the last datagram.
+    bool is_local = false;        // As of the last datagram.
+    std::uint8_t notice_age = 0;  // The datagrams that were sealed after the stall notice.
     DatagramSealer sealer;
     DatagramOpener opener;
   };
@@ -110,6 +119,8 @@ class DatagramLinks {
   std::vector<HeldDatagram> incoming_;  // From this machine.
   std::vector<SealedDatagram> sealed_;
   std::string sealed_bytes_;
+  bool are_notices_valid_ = false;
+  std::optional<StallAnnouncer> announcer_;  // It uses `sockets_`, so it ends first.
 };
 
 }  // namespace pomona

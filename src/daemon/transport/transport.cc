@@ -133,6 +133,7 @@ void Transport::apply_emulation_state(LinkId link, EmulationState state, TimePoi
       connection->set_emulation(stream.emulated_delay, state);
     }
   }
+  datagrams_.invalidate_stall_notices();
   if (state != EmulationState::kUp) {
     restart_datagrams_.handle_cut(link);
   }
@@ -171,6 +172,7 @@ void Transport::queue_frame(const StreamId& stream, std::string_view frame) {
 
 void Transport::flush_frames() {
   apply_due_emulation_states();
+  datagrams_.update_stall_notices();
   if (unflushed_connections_.empty()) {
     return;
   }

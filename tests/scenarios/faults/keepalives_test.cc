@@ -40,6 +40,21 @@ class Keepalives : public Scenario {
     return time;
   }
 
+  // The simulator has no thread beside a router, so the notice follows the next keepalive on the link ab.
+  void announce_stall(const std::string& sender) {
+    bool has_sent_notice = false;
+    get_network().set_output_hook([&](const std::string& router, Output& output) {
+      if (router == sender && !output.link_datagrams.empty() && !std::exchange(has_sent_notice, true)) {
+        output.link_datagrams.push_back({make_link_id("ab"), ""});
+      }
+    });
+    while (!has_sent_notice) {
+      run_for(1ms);
+    }
+    remove_output_hook();
+    run_for(2ms);
+  }
+
   void add_tunnels(int count) {
     for (int index = 0; index < count; ++index) {
       submit_put("a/t" + std::to_string(index), {.tail_end = "b", .bandwidth_mbps = 1});
@@ -233,6 +248,43 @@ TEST_F(Keepalives, EachLinkDetectsSilenceWithItsOwnTimers) {
   EXPECT_LE(measure_detection("ab"), 61ms);
   EXPECT_GT(measure_detection("ac"), 590ms);
   EXPECT_LE(measure_detection("ad", CutMode::kOneWay), 63ms);
+}
+
+TEST_F(Keepalives, StallNoticeSuspendsAShortHoldTimeUntilTheNextFrame) {
+  start_network({{.name = "ab", .timers = kFastTimers}});
+  run_for(3s);
+
+  announce_stall("b");
+  apply_action(PauseRouterAction{"b"});
+  run_for(400ms);
+  apply_action(ResumeRouterAction{"b"});
+  run_for(3s);
+
+  EXPECT_EQ(get_loss_count(), 0);
+  EXPECT_LE(measure_detection("ab"), 61ms);
+}
+
+TEST_F(Keepalives, StallNoticeExtendsALeaseByThreeSeconds) {
+  start_network({{"ab"}});
+  run_for(3s);
+
+  announce_stall("b");
+  apply_action(PauseRouterAction{"b"});
+  run_for(3500ms);
+  EXPECT_EQ(get_loss_count(), 0);
+  run_for(310ms);
+  EXPECT_EQ(get_loss_count(), 1);
+  apply_action(ResumeRouterAction{"b"});
+}
+
+TEST_F(Keepalives, StallNoticeDelaysNoDetectionOnceTheLinkHasWorkedAgain) {
+  start_network({{"ab"}});
+  run_for(3s);
+
+  announce_stall("b");
+  run_for(410ms);
+
+  EXPECT_LE(measure_detection("ab"), 801ms);
 }
 
 TEST_F(Keepalives, LateRouterAnnouncesLongerTimersUntilItIsOnTimeAgain) {

@@ -372,6 +372,43 @@ TEST_F(RemoteLink, DatagramWakesItsReceiver) {
   EXPECT_THAT(b.events, ElementsAre("datagram: keepalive"));
 }
 
+TEST_F(RemoteLink, StalledEventLoopSendsOneNoticeUnlessTheLinkIsCut) {
+  a.settings.stall_timeout = 10ms;
+  connect_hosts();
+  for (const EmulationState state : {EmulationState::kUp, EmulationState::kUp, EmulationState::kSilent}) {
+    a.transport->set_keepalive_deadline(read_monotonic_clock() + 1h);
+    for (int count = 0; count < 100; ++count) {  // More than the replay window.
+      a.send_datagram(link, "keepalive");
+    }
+    run_for(20ms);
+    b.events.clear();
+    a.transport->set_emulation_state(link, state);
+    a.transport->set_keepalive_deadline(read_monotonic_clock());
+    a.is_stalled = true;
+    const bool is_up = state == EmulationState::kUp;
+    run_until([&] { return !is_up || !b.events.empty(); });
+    run_for(100ms);
+    a.is_stalled = false;
+
+    EXPECT_EQ(b.events, std::vector<std::string>(is_up ? 1 : 0, "datagram: "));
+  }
+  EXPECT_EQ(b.transport->get_counters().datagrams_rejected, 0);
+}
+
+TEST_F(RemoteLink, LongStallReportsItsNoticeToItsOwnRouter) {
+  a.settings.stall_timeout = 10ms;
+  connect_hosts();
+  a.transport->set_keepalive_deadline(read_monotonic_clock());
+  a.is_stalled = true;
+  ASSERT_TRUE(run_until([&] { return !b.events.empty(); }));
+  run_for(300ms);
+
+  a.transport->read_datagrams();
+  a.run_once();
+
+  EXPECT_THAT(a.events, ElementsAre("datagram: "));
+}
+
 // The relay has the UDP port of b, which reads its datagrams from another one.
 TEST_F(RemoteLink, ReplayedOrForgedDatagramIsRejectedAndRedirectsNothing) {
   FileDescriptor listener = open_listener({"127.0.0.2", 0}).value();
