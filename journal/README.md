@@ -35,6 +35,7 @@ Each entry records a design decision: the problem, the options with their number
 | [head-end-waits](head-end-waits.md) | How long does a head-end wait, and when does it shorten a repaired path? |
 | [competing-setups](competing-setups.md) | Which of two setups wins, and when may one preempt? |
 | [needless-refusals](needless-refusals.md) | Why did an overloaded network refuse requests that fit? |
+| [spread-retries](spread-retries.md) | How do setups that race for the last bandwidth stop colliding? |
 | [topology-poll](topology-poll.md) | How does a refusal prove cheaply that no link is missing from the database? |
 | [congestion](congestion.md) | Which tunnels leave a congested link? |
 | [predictions](predictions.md) | How does `plan` predict a cut or a drain? |

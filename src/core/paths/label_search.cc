@@ -57,7 +57,7 @@ std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request
             .filter = EdgeFilter(request.view, request.query),
             .max_hops = std::min(constraints.max_hops.value_or(kMaxHopCount), kMaxHopCount),
             .compares_hops = constraints.max_hops || request.prunes_long_paths,
-            .compares_metric = request.query.max_metric.has_value(),
+            .compares_metric = request.query.max_metric && !request.query.spread_seed,
             .objective = request.query.objective};
   if (constraints.max_delay || request.prunes_long_paths) {
     pass.max_delay_us = static_cast<std::uint32_t>(
@@ -65,6 +65,9 @@ std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request
                                   std::numeric_limits<std::uint32_t>::max()));
   }
 
+  if (request.query.spread_seed) {
+    spread_costs_.begin_search(*request.query.spread_seed);
+  }
   const std::uint64_t first_expansion = expansion_count_;
   bounds_.select_source(request.query.source, request.waypoints.size() > 1);
   waypoint_bounds_.clear();
@@ -191,8 +194,12 @@ void LabelSearch::begin_pass(Pass& pass) {
     const RiskSet* risks = pass.request.discouraged;
     const bool is_discouraged =
         risks != nullptr && risks->covers_edge(graph_, label.edge, pass.request.query.destination);
-    const std::uint64_t penalty =
-        pass.objective != SearchObjective::kCost ? 0 : compute_penalty(verdict, is_discouraged);
+    std::uint64_t penalty = compute_penalty(verdict, is_discouraged);
+    if (const PathQuery& query = pass.request.query; query.spread_seed) {
+      penalty += spread_costs_.compute_cost(
+          label.edge, pass.filter.get_available_mbps(label.edge) - query.bandwidth_mbps);
+    }
+    penalty = pass.objective == SearchObjective::kCost ? penalty : 0;
     label.cost += penalty;
     if (penalty == 0 || !is_dominated(pass, label)) {
       add_label(pass, label);

@@ -12,6 +12,7 @@
 
 #include "core/paths/distance_bounds.h"
 #include "core/paths/edge_filter.h"
+#include "core/paths/spread_costs.h"
 
 namespace pomona {
 
@@ -44,7 +45,8 @@ struct SearchResult {
 
 class LabelSearch {
  public:
-  LabelSearch(const Graph& graph, DistanceBounds& bounds) : graph_(graph), bounds_(bounds) {}
+  LabelSearch(const Graph& graph, DistanceBounds& bounds)
+      : graph_(graph), bounds_(bounds), spread_costs_(graph) {}
 
   void allocate_memory();
   [[nodiscard]] std::optional<SearchResult> run_search(const SearchRequest& request);
@@ -110,6 +112,7 @@ class LabelSearch {
 
   const Graph& graph_;
   DistanceBounds& bounds_;
+  SpreadCosts spread_costs_;
   std::uint32_t stamp_ = 0;
   std::vector<NodeState> node_states_;
   std::vector<Label> labels_;

@@ -76,6 +76,8 @@ struct PathQuery {
   // (weighted A*).
   std::uint32_t hop_cost = 0;
   std::uint32_t bound_weight_percent = 100;
+  // Adds SpreadCosts. The search then fails if its path exceeds max_metric, although a shorter one may exist.
+  std::optional<std::uint64_t> spread_seed;
   bool honors_avoided = false;           // Prunes the edges that the BandwidthView marks as avoided.
   bool allows_drained = false;           // Admits drained links and transit routers, as few as possible.
   bool allows_credited_drained = false;  // The same for credited edges only.

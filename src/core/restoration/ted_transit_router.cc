@@ -75,6 +75,7 @@ bool TedTransitRouter::route_detour(PathMessage& path) {
       .excluded_edges = excluded_edges,
       .excluded_nodes = passed_nodes,
       .max_metric = ted_.measure_path(edges).metric * (100 + kMaxStretchPercent) / 100 - passed.metric,
+      .spread_seed = to_integer(path.lsp.tunnel) + path.lsp.lsp_id,
       .honors_avoided = true};
   const std::optional<Path> detour = ted_.get_finder().find_path(ted_.get_bandwidth(), query);
   if (!detour || detour->edges.empty() || path.hop_index + detour->edges.size() > kMaxHopCount) {

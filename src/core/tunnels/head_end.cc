@@ -10,6 +10,9 @@ namespace pomona {
 namespace {
 
 constexpr std::size_t kPrefetchDistance = 8;
+// On a busy machine the next slice comes tens of milliseconds later, so restorations may spend the budget of
+// this many slices, about 2 ms.
+constexpr WorkUnits kRestorationSliceCount = 8;
 
 bool is_repair_overdue(const Tunnel& tunnel, TimePoint now) {
   return tunnel.state.find_repair() != nullptr && tunnel.state.find_repair()->deadline <= now;
@@ -182,9 +185,7 @@ void HeadEnd::run_due_work() {
     context_.budget.switch_class(WorkClass::kMove);
     moves_.run_due_work();
     context_.budget.switch_class(work_class);
-    for (WorkShare share(context_.budget); queue_.has_due_step() && share.take_step();) {
-      finish_setup(engine_.run_next_step());
-    }
+    run_setup_steps();
     context_.budget.switch_class(work_class);
     for (WorkShare share(context_.budget);
          previewer_.get_next_deadline() <= context_.now.monotonic && share.take_step();) {
@@ -196,6 +197,23 @@ void HeadEnd::run_due_work() {
     path_hints_.schedule_save(id, /*follows_outage=*/true);
   }
   path_hints_.run_due_work();
+}
+
+// Restorations come first in the queue. What the slice has spent on other routers' tunnels does not count
+// against them.
+void HeadEnd::run_setup_steps() {
+  WorkBudget& budget = context_.budget;
+  const WorkUnits restoration_limit =
+      budget.get_total_units(WorkClass::kRestoration) + kRestorationSliceCount * WorkBudget::kSliceUnits;
+  WorkUnits earlier_units = budget.get_total_units(WorkClass::kRestoration);
+  for (WorkShare share(budget); queue_.has_due_step();) {
+    const WorkUnits units = budget.get_total_units(WorkClass::kRestoration);
+    const bool is_restoring = std::exchange(earlier_units, units) < units && units < restoration_limit;
+    if (!share.take_step() && !is_restoring) {
+      break;
+    }
+    finish_setup(engine_.run_next_step());
+  }
 }
 
 TimePoint HeadEnd::get_next_deadline() const {

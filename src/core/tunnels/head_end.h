@@ -72,6 +72,7 @@ class HeadEnd {
   [[nodiscard]] std::optional<Lsp> import_lsp(LspId id) const;
   void import_tunnel(const wire::HandoverTunnel& encoded, TunnelSpec spec);
   // May erase the tunnel of `result`.
+  void run_setup_steps();
   void finish_setup(std::optional<SetupResult> result);
 
   [[nodiscard]] LspOwner find_owner(LspId lsp);

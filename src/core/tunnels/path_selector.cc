@@ -13,9 +13,17 @@ namespace pomona {
 namespace {
 
 constexpr std::uint32_t kDetourBudget = 3;
+constexpr std::size_t kMinRacingRefusals = 2;
 constexpr std::uint32_t kMaxPartnerMoves = 2;
 // The obstacles of each partner cost several visits of the graph, all in one step.
 constexpr std::size_t kMaxConfirmedPartners = 8;
+
+// Whether other setups keep taking the bandwidth that `setup` counts on. One refusal may be an old record's.
+// Mandatory moves keep the least metric, on which the predictions of drains and reloads rest.
+bool is_racing(const Setup& setup) {
+  return setup.full_edges.size() >= kMinRacingRefusals &&
+         (!setup.is_move() || setup.kind == SetupKind::kReoptimization);
+}
 
 bool may_move_partners(const Setup& setup, const PathQuery& query) {
   return setup.get_policy().may_move_partners && !query.diverse_links.empty() &&
@@ -337,7 +345,10 @@ Selection PathSelector::explain_failure(const Setup& setup, std::size_t step_ind
                      : SearchCursor{SearchStage::kExplanation, step.next_index};
 }
 
-std::optional<Path> PathSelector::search_path(const Setup& setup, const PathQuery& query) const {
+std::optional<Path> PathSelector::search_path(const Setup& setup, PathQuery query) const {
+  if (settings_.restoration.feedback && is_racing(setup)) {
+    query.spread_seed = to_integer(setup.tunnel->id) + setup.trace.attempt_count;
+  }
   if (ted_.has_avoided_edges()) {
     PathQuery avoiding = query;
     avoiding.honors_avoided = true;
@@ -357,7 +368,8 @@ SelectedPath PathSelector::make_selected(const Setup& setup, EdgeList edges, Adm
                                   setup.demand->is_protected() ||
                                   table_.has_partner(setup.tunnel->id, *setup.demand);
   const DetourUse use = setup.get_policy().detour_use;
-  const bool is_late_retry = setup.round.failure_count > 0 && setup.preempt_from <= get_now();
+  const bool is_late_retry =
+      is_racing(setup) || (setup.round.failure_count > 0 && setup.preempt_from <= get_now());
   const bool allows_detours =
       (use == DetourUse::kDetour || (use == DetourUse::kLateRetry && is_late_retry)) &&
       settings_.restoration.detours && admission == ReserveMode::kUnreservedOnly && !is_head_end_routed &&

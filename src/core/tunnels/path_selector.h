@@ -139,7 +139,7 @@ class PathSelector : HeadEndPart {
       const std::function<void(Tunnel&, TunnelQuery&)>& complete_query) const;
   [[nodiscard]] std::vector<Credit> make_holder_credits(const Setup& setup,
                                                         std::span<const TunnelId> partners) const;
-  [[nodiscard]] std::optional<Path> search_path(const Setup& setup, const PathQuery& query) const;
+  [[nodiscard]] std::optional<Path> search_path(const Setup& setup, PathQuery query) const;
   [[nodiscard]] bool may_keep_lsp(PathQuery& query, const Lsp& lsp) const;
   [[nodiscard]] bool fits_empty_network(const PathQuery& query) const;
   [[nodiscard]] SelectedPath make_selected(const Setup& setup, EdgeList edges, AdmissionLevel level) const;

@@ -13,6 +13,8 @@ using namespace tunnel_state;
 constexpr WorkUnits kTakeDownUnits = 40;
 // Within the budget of this many slices, about 100 tunnels, a lost tunnel goes down as its notice arrives.
 constexpr WorkUnits kImmediateTakeDownSlices = 4;
+// The events of the others have P3's deadline too, so they do not share the slice's budget. About 2 ms.
+constexpr std::size_t kMaxTakeDownsPerSlice = 200;
 
 bool is_path_failure(ChangeCause cause) {
   return cause == ChangeCause::kLinkFailure || cause == ChangeCause::kUnconfirmed;
@@ -173,8 +175,9 @@ void TunnelLifecycle::handle_active_lost(Tunnel& tunnel, LspLoss loss) {
 }
 
 void TunnelLifecycle::take_down_lost_tunnels() {
-  for (WorkShare share(context_.budget, kTakeDownUnits); !lost_tunnels_.empty() && share.take_step();
-       lost_tunnels_.pop_front()) {
+  for (std::size_t count = 0; count < kMaxTakeDownsPerSlice && !lost_tunnels_.empty();
+       ++count, lost_tunnels_.pop_front()) {
+    context_.budget.charge(kTakeDownUnits);
     if (Tunnel* tunnel = table_.find(lost_tunnels_.front());
         tunnel != nullptr && tunnel->is_teardown_pending()) {
       take_down(*tunnel, tunnel->state.find<TeardownPending>()->loss);
