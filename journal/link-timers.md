@@ -52,3 +52,13 @@ neighbors ran on time, and these ended their adjacencies. With short timers, any
 - The stalled router's own leases lack echoes too. It counts its own notice only after 250 ms more: otherwise the repairs for one link of a silent conduit would suspend the timers of the others.
 - The cost is one `timerfd_settime` for each tick, and 4% more sealed datagrams.
 - A stall of the virtual core stops the timer as well. The simulator has no such thread, so it still tests the older protections alone.
+
+With the notices, `lab run workloads/pomona-600` again, one run each beside builds:
+
+| Timers, ms | Cores | Result |
+| --- | --- | --- |
+| 100 and 250 | 16 | No adjacency lost and no violation. The silent cut took 389 ms, since the lag lengthened the timers |
+| 100 and 240 | 4, with 38% of steal time in a sample | 513 expired leases and handshakes, and the initial load had not ended after 170 s |
+
+In the second run, routers waited 70 ms for a core, so nearly every tick also sent notices, and the threads beside the loop took 0.65 cores. The timeout of a notice now grows with the timers that a late router announces.
+No run with the default timers had as much steal time, so the two are not compared.

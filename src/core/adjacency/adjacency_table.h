@@ -38,6 +38,8 @@ class AdjacencyTable {
   // With `may_advance`, a tick runs up to half of its interval early.
   bool run_timers(bool may_advance = false);
   [[nodiscard]] TimePoint get_next_deadline() const;
+  // See Router::get_stall_timeout.
+  [[nodiscard]] Duration get_stall_timeout() const;
 
   std::vector<AdjacencyChange> take_changes();
   // Returns whether the measured delay of any link has changed since the last call.
@@ -68,6 +70,7 @@ class AdjacencyTable {
   Context& context_;
   std::uint64_t boot_id_ = 0;  // The nonce of this process's first connection.
   Duration keepalive_interval_{};
+  Duration least_slack_{};              // Of any link: its hold time less its keepalive interval.
   std::vector<Adjacency> adjacencies_;  // In the order of the settings.
   std::vector<LinkId> links_;           // The same order. Searching these touches one cache line.
   std::vector<AdjacencyChange> changes_;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/adjacency/adjacency_table.h"
 #include "core/router/router_modules.h"
 
 namespace pomona {
@@ -214,6 +215,10 @@ StatusView Router::get_status() {
         modules_->context.budget.get_total_units(static_cast<WorkClass>(index));
   }
   return status;
+}
+
+Duration Router::get_stall_timeout() const {
+  return modules_->link_state.get_adjacencies().get_stall_timeout();
 }
 
 const RouterSettings& Router::get_settings() const {

@@ -95,6 +95,9 @@ class Router {
   void record_signal_loss(LinkId link, TimePoint time);
   // When the router last learned of a failure, or when the precedence of its repairs ends.
   [[nodiscard]] TimePoint get_last_failure_time() const;
+  // A host that is this late for Output::read_deadline may send an empty datagram on each link, after which
+  // the neighbors wait longer. See docs/protocol/keepalives.md#stall-notices.
+  [[nodiscard]] Duration get_stall_timeout() const;
   [[nodiscard]] const RouterSettings& get_settings() const;
   [[nodiscard]] std::uint64_t get_boot_id() const;
 

@@ -13,23 +13,13 @@
 namespace pomona {
 namespace {
 
-// A notice has two thirds of the least slack of any link to arrive.
-Duration compute_stall_timeout(const RouterSettings& settings) {
-  Duration slack = kMaxHoldTime;
-  for (const LinkSettings& link : settings.links) {
-    const Timers timers = apply_link_timers(settings.timers, link.timers);
-    slack = std::min(slack, timers.hold_time - timers.keepalive_interval);
-  }
-  return slack / 3;
-}
-
 TransportSettings make_transport_settings(const RouterConfig& config, TlsContext tls) {
-  TransportSettings settings{.name = config.settings.name,
-                             .tls = std::move(tls),
-                             .replicas = config.replica_addresses,
-                             .hold_time = get_handshake_timeout(config.settings.timers),
-                             .max_unauthenticated_connections = config.limits.max_unauthenticated_connections,
-                             .stall_timeout = compute_stall_timeout(config.settings)};
+  TransportSettings settings{
+      .name = config.settings.name,
+      .tls = std::move(tls),
+      .replicas = config.replica_addresses,
+      .hold_time = get_handshake_timeout(config.settings.timers),
+      .max_unauthenticated_connections = config.limits.max_unauthenticated_connections};
   for (const LinkSettings& link : config.settings.links) {
     const LinkConfig& host = config.links.at(link.name);
     settings.links.push_back(

@@ -170,7 +170,7 @@ void RouterHost::finish_slice() {
   const UnixTime end_time = read_wall_clock();
   // Frames go first: everything below then runs during their propagation delay.
   send_frames(output);
-  transport_.set_keepalive_deadline(read_deadline_);
+  transport_.set_keepalive_deadline(read_deadline_, router_.get_stall_timeout());
   if (output.has_new_replica_names) {
     transport_.select_replicas(router_.get_replica_names());
   }

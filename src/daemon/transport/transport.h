@@ -32,7 +32,6 @@ struct TransportSettings {
   std::map<std::string, Endpoint> replicas;
   Duration hold_time = Timers().hold_time;
   std::size_t max_unauthenticated_connections = 256;
-  std::optional<Duration> stall_timeout;  // The neighbors get a stall notice once keepalives are this late.
 };
 
 class Transport : private Connection::Listener {
@@ -82,11 +81,10 @@ class Transport : private Connection::Listener {
   void import_restart_path(LinkId link, const RestartPath& path) { restart_datagrams_.set_path(link, path); }
   [[nodiscard]] int get_datagram_socket() const { return datagrams_.get_socket(); }
 
-  // The router next sends keepalives at `time`. Call it after those of a slice have left.
-  void set_keepalive_deadline(TimePoint time) {
-    if (settings_.stall_timeout) {
-      datagrams_.set_keepalive_deadline(time, *settings_.stall_timeout);
-    }
+  // The router next sends keepalives at `time`, and the neighbors get a stall notice if those are
+  // `stall_timeout` late. Call it after the keepalives of a slice have left.
+  void set_keepalive_deadline(TimePoint time, Duration stall_timeout) {
+    datagrams_.set_keepalive_deadline(time, stall_timeout);
   }
 
   // Extends the timeout of each later handshake.

@@ -373,17 +373,16 @@ TEST_F(RemoteLink, DatagramWakesItsReceiver) {
 }
 
 TEST_F(RemoteLink, StalledEventLoopSendsOneNoticeUnlessTheLinkIsCut) {
-  a.settings.stall_timeout = 10ms;
   connect_hosts();
   for (const EmulationState state : {EmulationState::kUp, EmulationState::kUp, EmulationState::kSilent}) {
-    a.transport->set_keepalive_deadline(read_monotonic_clock() + 1h);
+    a.transport->set_keepalive_deadline(read_monotonic_clock() + 1h, 10ms);
     for (int count = 0; count < 100; ++count) {  // More than the replay window.
       a.send_datagram(link, "keepalive");
     }
     run_for(20ms);
     b.events.clear();
     a.transport->set_emulation_state(link, state);
-    a.transport->set_keepalive_deadline(read_monotonic_clock());
+    a.transport->set_keepalive_deadline(read_monotonic_clock(), 10ms);
     a.is_stalled = true;
     const bool is_up = state == EmulationState::kUp;
     run_until([&] { return !is_up || !b.events.empty(); });
@@ -396,9 +395,8 @@ TEST_F(RemoteLink, StalledEventLoopSendsOneNoticeUnlessTheLinkIsCut) {
 }
 
 TEST_F(RemoteLink, LongStallReportsItsNoticeToItsOwnRouter) {
-  a.settings.stall_timeout = 10ms;
   connect_hosts();
-  a.transport->set_keepalive_deadline(read_monotonic_clock());
+  a.transport->set_keepalive_deadline(read_monotonic_clock(), 10ms);
   a.is_stalled = true;
   ASSERT_TRUE(run_until([&] { return !b.events.empty(); }));
   run_for(300ms);
