@@ -91,5 +91,17 @@ A later run had 16 cores, on a machine that was compiling. With 20 pings of 1,00
 switches took ten times the CPU time of the routers, and a run without any loss had a gap of 81 ms. One earlier repair had lost 7 of 63,108 packets. Six more, with 176,000 packets, lost none. Two Resvs of a drain
 did reach the timeout of 200 ms, after which a move may lose packets, so that is the likely cause.
 
+`benchmarks/packets.py` repeats these measurements. At `-O2` on 16 cores of an overloaded machine, 20 resizes, a drain and its end, and a restart of every router lost none of 371,286 packets,
+and 50 faults misdelivered none of 1,321,002. **The gap still misses 50 ms there.** Of six conduits, the three with up to 139 tunnels had gaps of 24 to 45 ms, and those with 320 to 1,250 had 54 to 133 ms.
+
+| Part | Measured |
+| --- | --- |
+| The longest gap without any fault | 19 to 67 ms |
+| CPU time without a fault | The switches 8 cores, mostly in their main loop. The routers 0.1, and the forwarders 0.01 |
+| From the first to the last router that learns of a cut | 3 to 109 ms, which includes the scheduling of `lab cut` |
+| From the first lost adjacency to the last change of a table | Within about 15 ms of the gap, so the forwarder and the switch's update add little |
+
+A scheduler group for each router, like that of each switch, gained nothing: 59 to 70 ms for the large conduits, against 54 to 70 ms. An idle machine with 32 cores is untried.
+
 The simulated switches catch a missing quarantine in 54 of 200 seeds (half have forwarders), equal ranges after a restart in 17, and an unpublished repair in only 1, because the tables are
 audited after convergence. A scenario therefore covers the last. The fuzzers of OpenFlow messages and of prefixes found nothing in 3.6 and 11 million inputs.
