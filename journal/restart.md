@@ -54,6 +54,8 @@ A new connection takes four round trips before the first ages arrive: TCP, TLS, 
 
 The keys come from an epoch that the old process has never used, so the new one can start its nonces again. An end stops sending ages as soon as it has resumed, because it may then reassign a label.
 
+In a lab of eight routers with 2% loss that all restart together, the tenth round made three tunnels `unconfirmed`, at a load average of 200. The simulator ran 100 such rounds without one, so a slow start is the likely cause.
+
 ## Measured
 
 `benchmarks/restart.py`, built with `-O1`, on a machine that was compiling meanwhile. One run each, under 20 writes a second unless a row says otherwise.
@@ -63,6 +65,7 @@ The keys come from an epoch that the old process has never used, so the new one 
 | `pomona-60` | 2 | 9.4 s | 246 and 446 ms | None | 174, no 503 |
 | `pomona-600` | 16 | 46 s | 370 and 615 ms | None | 926, and four 503s |
 | `pomona-600`, to a build that adds fields to the topology record and the request log | 16 | 60 s | 475 and 828 ms | None | 1,167, and four 503s |
+| `pomona-600`, at `-O2` with restart datagrams, to a build that adds a field to every frame and to the handover | 16 | 62 s | 481 and 762 ms | None | 1,213, and five 503s |
 | `pomona-600-tight`, with 100 writes a second | 16 | 76 s | 531 and 923 ms | None | 5,899, and ten 503s |
 
 The roofline of one restart is four round trips (the marker, TCP, TLS and the hello) plus the start of the program. Conflicts leave about five routers side by side on `pomona-600`.
@@ -83,6 +86,7 @@ With Open vSwitch on `pomona-60`, a restart of every router lost none of 43,935 
 | `lab run --attach` reported the new boot as a crash | Reading the driver | The counter `handovers_imported` |
 
 The handover grows with the state. At `-O1` on 2 cores, a head-end with 30,000 tunnels and a transit router with 40,000 restarted without harm. With 40,000 and 100,000 they took too long, and tunnels read
-`unconfirmed`. The default `max_tunnels` is 20,000. The time is spread over the export, the destructors, the verification of the store, and the import. Untried: a timeout that grows with the state, and skipping the destructors (7% of a head-end's restart).
+`unconfirmed`. The default `max_tunnels` is 20,000. The old program now runs no destructors, since closing the store waits for the disk. With 40,000 tunnels, at `-O2` on an overloaded machine, the export then took 0.15 s, reading the store 0.3 s,
+the hops 0.2 s and the tunnels 0.45 s, and two of three restarts still made tunnels `unconfirmed`. Untried: sending the first restart datagrams before the import of the tunnels.
 
 A loss of signal ends a retained adjacency at once. A silent failure waits for the timeout of 2 s: giving up after one hold time would bring back [the failure on lossy links](bugs/restart_on_lossy_link_ends_adjacency.md).

@@ -1,5 +1,6 @@
 #include "daemon/pomonad/daemon.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <csignal>
@@ -13,7 +14,7 @@ namespace pomona {
 tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_file,
                                             const Configuration& configuration,
                                             std::optional<ProcessHandover>& handover,
-                                            const SignalReceiver& signals, Log& log) {
+                                            const SignalReceiver& signals, Log& log, char* const* arguments) {
   auto resources = open_resources(configuration.router, handover);
   if (!resources) {
     return tl::unexpected(resources.error());
@@ -37,6 +38,11 @@ tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_
   daemon.http_ = std::move(*http);
   handover.reset();
   handover = daemon.serve_until_stopped();
+  if (handover) {
+    // The evidence ages meanwhile, so no other destructor runs. That of the store would wait for the disk.
+    daemon.records_.reset();
+    handover->start_error = execute_program(*handover, arguments);
+  }
   return {};
 }
 
@@ -55,9 +61,11 @@ tl::expected<Daemon::Resources, std::string> Daemon::open_resources(
         fmt::format("the data directory {} {}; correct the configuration, or move the directory away",
                     config.data_directory.string(), *conflict));
   }
-  auto listener = handover ? FileDescriptor(dup(handover->link_socket.get())) : open_listener(config.listen);
+  auto listener = handover ? FileDescriptor(fcntl(handover->link_socket.get(), F_DUPFD_CLOEXEC, 0))
+                           : open_listener(config.listen);
   return std::move(listener).and_then([&](FileDescriptor socket) {
-    return (handover ? FileDescriptor(dup(handover->datagram_socket.get())) : open_datagram_socket(socket))
+    return (handover ? FileDescriptor(fcntl(handover->datagram_socket.get(), F_DUPFD_CLOEXEC, 0))
+                     : open_datagram_socket(socket))
         .map([&](FileDescriptor datagram_socket) {
           return Resources{std::move(socket), std::move(datagram_socket), std::move(*store),
                            std::move(*stored_state)};
@@ -99,13 +107,13 @@ std::optional<ProcessHandover> Daemon::serve_until_stopped() {
   request_precise_timeouts();
   while (!is_stopping_) {
     host_.run_ready_work();
-    records_.run_due_work();
+    records_->run_due_work();
     if (prepare_handover()) {
       return finish_handover();
     }
     http_->set_load_shedding(host_.is_shedding_load());
     loop_.wait_until(
-        is_stopping_ ? TimePoint() : std::min(host_.get_next_deadline(), records_.get_next_deadline()),
+        is_stopping_ ? TimePoint() : std::min(host_.get_next_deadline(), records_->get_next_deadline()),
         host_.get_batching_end());
   }
   log_.write_entry(LogLevel::kInfo, "stopped", "by a signal");

@@ -20,11 +20,12 @@ tl::expected<void, std::string> check_handover(const ProcessHandover& handover,
 class Daemon : private ApiBackend {
  public:
   // Opens the data directory and the listeners, and serves until SIGTERM, SIGINT or a restart. It takes over
-  // `handover`, if that is set, which an error leaves unchanged. Afterwards it is set only for a restart.
+  // `handover`, if that is set, which an error leaves unchanged. A restart executes the next program with
+  // `arguments`. Only if that fails, it returns with a new `handover`, whose start_error is the cause.
   static tl::expected<void, std::string> run(const std::filesystem::path& config_file,
                                              const Configuration& configuration,
                                              std::optional<ProcessHandover>& handover,
-                                             const SignalReceiver& signals, Log& log);
+                                             const SignalReceiver& signals, Log& log, char* const* arguments);
 
  private:
   struct Resources {
@@ -80,7 +81,7 @@ class Daemon : private ApiBackend {
   std::vector<RouteView> get_routes() override;
   ForwardingView get_forwarding_table() override;
   StatusView get_status() override;
-  RecordBackend& get_records() override { return records_; }
+  RecordBackend& get_records() override { return *records_; }
   void log_warning(std::string_view event, std::string_view message) override;
 
   std::filesystem::path config_file_;
@@ -92,7 +93,7 @@ class Daemon : private ApiBackend {
   Transport transport_;
   RouterHost host_;
   std::unique_ptr<HttpServer> http_;
-  RecordService records_{loop_.get_io_context(), host_, config_, log_};
+  std::optional<RecordService> records_{std::in_place, loop_.get_io_context(), host_, config_, log_};
   bool is_stopping_ = false;
   std::filesystem::path program_path_ = get_program_path();
   bool is_rehearsing_ = false;

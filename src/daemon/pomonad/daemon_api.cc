@@ -114,7 +114,7 @@ StatusView Daemon::get_status() {
                                   {"read_only_token", configuration_.secrets.read_only_tokens.size()}};
   status.settings_digest = configuration_.settings_digest;
   status.peer_address_digest = configuration_.peer_address_digest;
-  records_.add_counters(status.counters);
+  records_->add_counters(status.counters);
   const TransportCounters& transport = transport_.get_counters();
   status.counters.insert({{"wakeups", loop_.get_wakeup_count()},
                           {"slices", host_.get_slice_count()},

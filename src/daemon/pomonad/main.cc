@@ -120,8 +120,9 @@ int run_daemon(const Options& options, char* const* arguments) {
     if (handover && !handover->start_error.empty()) {
       log.write_entry(LogLevel::kError, "restart_failed", handover->start_error);
     }
-    const auto result = configuration.and_then(
-        [&](const Configuration& loaded) { return Daemon::run(file, loaded, handover, signals, log); });
+    const auto result = configuration.and_then([&](const Configuration& loaded) {
+      return Daemon::run(file, loaded, handover, signals, log, arguments);
+    });
     if (!result && (!handover || !handover->start_error.empty())) {
       log.write_entry(LogLevel::kError, "start_failed", result.error());
       limit_exit_time(kExitFailure);
@@ -130,9 +131,11 @@ int run_daemon(const Options& options, char* const* arguments) {
     if (!handover) {
       return 0;
     }
-    handover->start_error = result ? "" : "the new program could not start: " + result.error();
-    const std::string cause = execute_program(*handover, arguments);
-    handover->start_error += (result ? "" : "; ") + cause;
+    if (!result) {
+      handover->start_error = "the new program could not start: " + result.error();
+      const std::string cause = execute_program(*handover, arguments);
+      handover->start_error += "; " + cause;
+    }
   }
 }
 

@@ -174,6 +174,32 @@ TEST_F(Restart, OutlastsACloseThatArrivesAfterTheHoldTime) {
   EXPECT_EQ(get_down_count("a/t"), 0);
 }
 
+TEST_F(Restart, OfAllRoutersTogetherOnLossyLinksInterruptsNoTunnel) {
+  std::vector<ScenarioLink> links = make_line('h', 30ms);
+  links.push_back({.name = "ah", .delay = 30ms});
+  start_network(links);
+  const std::string routers = "abcdefgh";
+  for (std::size_t index = 0; index < routers.size(); ++index) {
+    add_tunnel(routers.substr(index, 1) + "/t", {routers.substr((index + 4) % routers.size(), 1), 10});
+  }
+  for (const ScenarioLink& link : links) {
+    get_network().set_link_conditions(link.name, {.packet_loss = 0.02});
+  }
+  for (int round = 0; round < 100; ++round) {
+    for (const char router : routers) {
+      submit_command({router}, RestartRouter{});
+    }
+    run_for(10s);
+    for (const char router : routers) {
+      ASSERT_EQ(get_down_count(std::string{router} + "/t"), 0) << router << " in round " << round;
+    }
+  }
+  EXPECT_EQ(sum_counter("adjacency_losses"), 0);
+  for (const ScenarioLink& link : links) {
+    get_network().set_link_conditions(link.name, {});
+  }
+}
+
 TEST_F(Restart, RestoresTheAgeLimits) {
   start_network(make_line('j', 2ms));
   add_tunnel("a/t", {"j", 100});
