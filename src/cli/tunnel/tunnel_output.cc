@@ -18,7 +18,7 @@ void print_tunnel(const Json& tunnel) {
   if (tunnel["protection"] == "none") {
     fields.erase("protection");
   }
-  if (tunnel["diverse_from"] == "") {
+  if (tunnel.value("diverse_from", "").empty()) {
     fields.erase("diversity");
   }
   if (tunnel["standby_path"].empty()) {

@@ -131,9 +131,16 @@ Risks find_unavoidable_risk(PathFinder& finder, const BandwidthView& view, const
   return risks.empty() ? Risks() : std::move(risks.front());
 }
 
-Reason explain_missing_pair(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+Reason explain_missing_pair(PathFinder& finder, const BandwidthView& view, PathQuery query,
                             const SrlgNamer& get_srlg_name) {
   const Graph& graph = view.get_graph();
+  // If the topology alone rules out a pair, neither reservations nor drains are the reason.
+  PathQuery empty_network = query;
+  empty_network.level = AdmissionLevel::kEmptyNetwork;
+  empty_network.allows_drained = true;
+  if (finder.find_path(view, empty_network) && !search_pair(finder, view, empty_network)) {
+    query = empty_network;
+  }
   const std::optional<Path> path = finder.find_path(view, query);
   if (!path) {
     return explain_failure(finder, view, query);

@@ -30,7 +30,7 @@ Risks find_unavoidable_risk(PathFinder& finder, const BandwidthView& view, const
 using SrlgNamer = std::function<std::string(EdgeIndex, GroupId)>;
 
 // Returns why `query` has no pair. If it has one path, the message names what two paths would share.
-Reason explain_missing_pair(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+Reason explain_missing_pair(PathFinder& finder, const BandwidthView& view, PathQuery query,
                             const SrlgNamer& get_srlg_name);
 
 }  // namespace pomona

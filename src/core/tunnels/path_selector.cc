@@ -431,13 +431,20 @@ bool PathSelector::may_have_shorter_path(const Tunnel& tunnel) const {
 
 // Under a bound, the links that lack bandwidth may not separate the ends. Then only some are queried.
 bool PathSelector::is_behind_full_cut(const Setup& setup, AdmissionLevel level) const {
-  if (table_.has_partner(setup.tunnel->id, *setup.demand) || needs_pair(setup) ||
-      !can_fit_without_partners(setup)) {
+  if (table_.has_partner(setup.tunnel->id, *setup.demand) || !can_fit_without_partners(setup)) {
     return false;
   }
   TunnelQuery query(*this, setup);
+  const bool is_pair = needs_pair(setup);
+  if (is_pair) {
+    query.level = level;
+    query.exclude_risks(find_unavoidable_risk(ted_.get_finder(), ted_.get_bandwidth(), query));
+    if (!fits_empty_network(query)) {
+      return false;
+    }
+  }
   ResolvedConstraints constraints = get_constraints(query);
-  if (!constraints.max_delay && !constraints.max_hops) {
+  if (!is_pair && !constraints.max_delay && !constraints.max_hops) {
     return constraints.explicit_hops.empty();
   }
   constraints.max_delay.reset();
@@ -455,7 +462,7 @@ bool PathSelector::can_never_fit(const Setup& setup) const {
   constraints.max_delay.reset();
   query.constraints = &constraints;
   query.limits_path_length = false;
-  if (fits_empty_network(query)) {
+  if (needs_pair(setup) ? pair_fits_empty_network(query) : fits_empty_network(query)) {
     return false;
   }
   const Graph& graph = ted_.get_graph();

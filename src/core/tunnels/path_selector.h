@@ -112,6 +112,7 @@ class PathSelector : HeadEndPart {
   [[nodiscard]] std::optional<EdgeList> search_counterpart(const Setup& setup, const PathQuery& query,
                                                            const EdgeList& kept_edges) const;
   [[nodiscard]] bool is_acceptable_move(const Tunnel& tunnel, SetupKind kind, const EdgePair& pair) const;
+  [[nodiscard]] bool pair_fits_empty_network(PathQuery query) const;
   [[nodiscard]] bool has_shorter_pair(const Tunnel& tunnel) const;
 
   // A path for a reoptimization that leaves the transit routers which the tunnel shares with its partners.

@@ -89,9 +89,8 @@ std::optional<PathSelector::EdgePair> PathSelector::search_pair(const Setup& set
 std::optional<EdgeList> PathSelector::search_counterpart(const Setup& setup, const PathQuery& query,
                                                          const EdgeList& kept_edges) const {
   const BandwidthView& view = ted_.get_bandwidth();
-  const EdgeList suggestion = setup.is_request()
-                                  ? get_edges_or_none(setup.tunnel->find_standby())
-                                  : ted_.resolve_route(table_.get_own_id(), setup.suggested_route);
+  EdgeList suggestion = setup.is_request() ? get_edges_or_none(setup.tunnel->find_standby())
+                                           : ted_.resolve_route(table_.get_own_id(), setup.suggested_route);
   if (!check_path(view, query, suggestion) &&
       assess_diversity(view.get_graph(), kept_edges, suggestion) == Diversity::kNode) {
     return suggestion;
@@ -155,7 +154,10 @@ Reason PathSelector::explain_missing_standby(const Setup& setup) const {
 }
 
 bool PathSelector::can_pair_ever_fit(const Tunnel& tunnel) const {
-  PathQuery query = make_path_query(ted_, *tunnel.saved);
+  return pair_fits_empty_network(make_path_query(ted_, *tunnel.saved));
+}
+
+bool PathSelector::pair_fits_empty_network(PathQuery query) const {
   query.level = AdmissionLevel::kEmptyNetwork;
   query.allows_drained = true;
   return find_protected_pair(ted_.get_finder(), ted_.get_bandwidth(), query).has_value();

@@ -64,6 +64,20 @@ TEST_F(StandbyPath, RefusalNamesWhatThePathsWouldShare) {
   EXPECT_EQ(get_link("ab").peak_reserved_mbps, 0);
 }
 
+TEST_F(StandbyPath, RefusalWaitsForTheOwnersAndNotForBandwidthRecords) {
+  start_network({{"ab"}, {"bd"}, {"ac"}, {"cd"}, {"de"}});
+  add_tunnel("c/full", {.tail_end = "d", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+  TunnelSpec spec = make_protected_spec();
+  for (const auto& [tail_end, outcome] :
+       {std::pair("d", "refused: insufficient_bandwidth"), {"e", "refused: diversity"}}) {
+    spec.tail_end = tail_end;
+    const UnixTime start = get_simulator().get_time();
+    EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), outcome);
+    EXPECT_LT(get_simulator().get_time() - start, 500ms);
+  }
+}
+
 TEST_F(StandbyPath, SwitchesWhenTheNoticeArrivesAndBuildsANewStandby) {
   start_three_paths();
   add_tunnel("a/t", make_protected_spec());
