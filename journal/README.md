@@ -37,6 +37,7 @@ Each entry records a design decision: the problem, the options with their number
 | [needless-refusals](needless-refusals.md) | Why did an overloaded network refuse requests that fit? |
 | [spread-retries](spread-retries.md) | How do setups that race for the last bandwidth stop colliding? |
 | [topology-poll](topology-poll.md) | How does a refusal prove cheaply that no link is missing from the database? |
+| [standby-paths](standby-paths.md) | How does a protected tunnel find, keep and switch to its second path? |
 | [congestion](congestion.md) | Which tunnels leave a congested link? |
 | [predictions](predictions.md) | How does `plan` predict a cut or a drain? |
 | [planning](planning.md) | When is a sale safe although restoration races, and how are all failures predicted in seconds? |
