@@ -28,6 +28,7 @@ void Flooder::reconfigure(const RouterSettings& settings) {
   synchronizer_.reconfigure(settings);
   timers_ = settings.timers;
   tracker_.reconfigure(settings);
+  has_empty_queues_ = false;
 }
 
 tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire::FloodingBatch& message) {
@@ -102,6 +103,9 @@ void Flooder::set_writable(LinkId link, bool is_writable) {
 
 void Flooder::run_timers(bool is_keepalive_tick) {
   const TimePoint now = context_.now.monotonic;
+  if (is_idle() && !is_keepalive_tick && now < tracker_.get_next_deadline()) {
+    return;
+  }
   synchronizer_.update_network_size();
   const Synchronizer::Activity activity = synchronizer_.take_activity();
   if (tracker_.update_topology(activity.has_withdrawal) || activity.has_neighbor_change) {
@@ -122,9 +126,17 @@ void Flooder::run_timers(bool is_keepalive_tick) {
   }
   schedule_topology(take_parent_batch(RecordKind::kTopology));
   schedule_bandwidth(take_parent_batch(RecordKind::kBandwidth));
+  has_empty_queues_ =
+      !synchronizer_.has_backlog() &&
+      std::ranges::none_of(synchronizer_.get_neighbors(), [this](const FloodingNeighbor& neighbor) {
+        return has_work(neighbor, RecordKind::kTopology) || has_work(neighbor, RecordKind::kBandwidth);
+      });
 }
 
 bool Flooder::needs_frame(LinkId link) const {
+  if (is_idle()) {
+    return false;
+  }
   const auto neighbors = synchronizer_.get_neighbors();
   const auto match = std::ranges::find(neighbors, link, &FloodingNeighbor::link);
   return match != neighbors.end() && match->is_writable &&
@@ -141,14 +153,18 @@ bool Flooder::fill_frame(LinkId link, wire::Frame& frame, std::ptrdiff_t max_byt
     digests.set_topology(digests_.topology);
     digests.set_bandwidth(digests_.bandwidth);
   }
-  const bool has_records = fill_records(*neighbor, frame, std::min(max_bytes, kFrameBudgetBytes)) ||
-                           neighbor->delivery_check.fill_frame(frame, context_.now.monotonic, max_bytes);
+  const bool has_records =
+      (!is_idle() && fill_records(*neighbor, frame, std::min(max_bytes, kFrameBudgetBytes))) ||
+      neighbor->delivery_check.fill_frame(frame, context_.now.monotonic, max_bytes);
   counters_.frame_count += has_records ? 1 : 0;
   return has_records;
 }
 
 TimePoint Flooder::get_next_deadline() const {
   TimePoint deadline = tracker_.get_next_deadline();
+  if (is_idle()) {
+    return deadline;
+  }
   for (const FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
     if ((neighbor.is_writable && neighbor.is_flush_due.topology) || !neighbor.backlog.empty()) {
       return context_.now.monotonic;

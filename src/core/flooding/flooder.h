@@ -43,6 +43,8 @@ class Flooder {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
+  // Most slices have no record to send, and then read no neighbor's state.
+  [[nodiscard]] bool is_idle() const { return has_empty_queues_ && !synchronizer_.has_activity(); }
   // Compares the neighbors' digests with the own ones, which each link's next frame then carries.
   void compare_digests();
   void check_delivery(FloodingNeighbor& neighbor);
@@ -68,6 +70,7 @@ class Flooder {
   TopologyTracker tracker_;
   Timers timers_;
 
+  bool has_empty_queues_ = false;  // As of the last run_timers. What no link carries does not count.
   TopologyThrottle topology_throttle_;
   TimePoint restoration_ends_at_ = TimePoint::min();
 

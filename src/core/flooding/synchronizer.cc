@@ -59,7 +59,8 @@ void Synchronizer::update_network_size() {
 void Synchronizer::add_neighbor(LinkId link) {
   update_network_size();
   FloodingNeighbor& neighbor = neighbors_.emplace_back(FloodingNeighbor{.link = link});
-  activity_.has_neighbor_change = true;
+  links_.push_back(link);
+  activity_.has_input = activity_.has_neighbor_change = true;
   for (const RecordKind kind : kRecordKinds) {
     is_network_large_ ? queue_database(neighbor, kind) : announce_database(neighbor, kind);
   }
@@ -71,6 +72,11 @@ void Synchronizer::add_neighbor(LinkId link) {
 }
 
 void Synchronizer::remove_neighbor(LinkId link) {
+  if (const FloodingNeighbor* neighbor = find_neighbor(link)) {
+    backlog_count_ -= neighbor->backlog.size();
+  }
+  activity_.has_input = true;
+  std::erase(links_, link);
   std::erase_if(neighbors_, [link](const FloodingNeighbor& neighbor) { return neighbor.link == link; });
   choose_source();
   for (const RecordKind kind : kRecordKinds) {
@@ -87,11 +93,12 @@ void Synchronizer::remove_neighbor(LinkId link) {
 }
 
 FloodingNeighbor* Synchronizer::find_neighbor(LinkId link) {
-  const auto match = std::ranges::find(neighbors_, link, &FloodingNeighbor::link);
-  return match == neighbors_.end() ? nullptr : &*match;
+  const auto match = std::ranges::find(links_, link);
+  return match == links_.end() ? nullptr : &neighbors_[match - links_.begin()];
 }
 
 void Synchronizer::flood_record(RecordKind kind, InstalledRecord record) {
+  activity_.has_input = true;
   activity_.has_withdrawal |= record.is_withdrawal;
   const bool is_required =
       is_network_large_ ? kind == RecordKind::kTopology &&
@@ -115,6 +122,7 @@ tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& nei
     return tl::unexpected(
         fmt::format("a {} batch has arrays of different lengths, or incarnation 0", get_enum_name(kind)));
   }
+  activity_.has_input = true;
   if (batch.requests_summary()) {
     announce_database(neighbor, kind);
     if (kind == RecordKind::kTopology) {
@@ -139,17 +147,13 @@ tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& nei
     }
   }
   neighbor.backlog.push_back({kind, batch, position});
+  ++backlog_count_;
   neighbor.backlog_bytes += sizeof(UnfinishedBatch) + neighbor.backlog.back().batch.ByteSizeLong();
   tl::expected<void, std::string> result;
   while (result && neighbor.backlog_bytes > kMaxBacklogBytes) {
     result = run_backlog_step(neighbor);
   }
   return result;
-}
-
-bool Synchronizer::has_backlog() const {
-  return std::ranges::any_of(neighbors_,
-                             [](const FloodingNeighbor& neighbor) { return !neighbor.backlog.empty(); });
 }
 
 tl::expected<void, Synchronizer::BacklogError> Synchronizer::process_backlog() {
@@ -165,11 +169,13 @@ tl::expected<void, Synchronizer::BacklogError> Synchronizer::process_backlog() {
 }
 
 tl::expected<void, std::string> Synchronizer::run_backlog_step(FloodingNeighbor& neighbor) {
+  activity_.has_input = true;
   auto& [kind, batch, position] = neighbor.backlog.front();
   auto result = run_batch_step(neighbor, kind, batch, position);
   if (position.index == count_entries(batch)) {
     neighbor.backlog_bytes -= sizeof(UnfinishedBatch) + batch.ByteSizeLong();
     neighbor.backlog.pop_front();
+    --backlog_count_;
   }
   return result;
 }

@@ -15,6 +15,7 @@ class Synchronizer {
  public:
   // What neighbors and installed records ask of the schedule.
   struct Activity {
+    bool has_input = false;  // A queue or a backlog may have grown.
     bool has_neighbor_change = false;
     bool has_withdrawal = false;
   };
@@ -40,7 +41,7 @@ class Synchronizer {
   // Applies what fits in the work budget. The remainder joins the neighbor's backlog.
   tl::expected<void, std::string> handle_batch(FloodingNeighbor& neighbor, RecordKind kind,
                                                const wire::RecordBatch& batch);
-  [[nodiscard]] bool has_backlog() const;
+  [[nodiscard]] bool has_backlog() const { return backlog_count_ != 0; }
   struct BacklogError {
     LinkId link{};
     std::string message;
@@ -55,6 +56,7 @@ class Synchronizer {
   // record has arrived.
   [[nodiscard]] bool is_topology_loaded() const;
 
+  [[nodiscard]] bool has_activity() const { return activity_.has_input; }
   Activity take_activity() { return std::exchange(activity_, {}); }
   // Returns the newest version received of an own record that is newer than the database's. Such a record is
   // not installed: the router must originate one that replaces it.
@@ -91,6 +93,8 @@ class Synchronizer {
   std::size_t max_small_network_size_ = RouterSettings{}.max_small_network_size;
   bool is_network_large_ = false;
   std::vector<FloodingNeighbor> neighbors_;
+  std::vector<LinkId> links_;      // Those of `neighbors_`, so that a lookup reads one cache line.
+  std::size_t backlog_count_ = 0;  // Of batches, over all neighbors.
   std::size_t backlog_turn_ = 0;
   // Unanswered requests. A record that several neighbors announce is requested from only one.
   PerKind<absl::flat_hash_map<RouterId, Request>> requests_;
