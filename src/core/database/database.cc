@@ -156,6 +156,14 @@ void Database::set_advertised_drains(NodeIndex node, const std::vector<DrainId>&
   drains_routing_version_.reset();
 }
 
+Mbps Database::get_needed_mbps() {
+  Mbps max_mbps = 0;
+  for (const auto& [origin, needed_mbps] : needed_bandwidths_) {
+    max_mbps = needed_mbps > max_mbps && is_reachable(origins_[origin].node) ? needed_mbps : max_mbps;
+  }
+  return max_mbps;
+}
+
 PerKind<std::uint64_t> Database::get_digests() {
   PerKind<std::uint64_t> digests = total_digests_;
   for (const OriginIndex index : get_unreachable_origins()) {
@@ -299,6 +307,11 @@ void Database::set_topology(Origin& origin, const TopologyContent& content) {
 tl::expected<OriginIndex, std::string> Database::apply_bandwidth(RouterId router, std::string_view body) {
   return decoder_.decode_bandwidth(body).map([&](const BandwidthContent* content) {
     const OriginIndex index = find_or_add_origin(router);
+    if (content->needed_mbps != 0) {
+      needed_bandwidths_[index] = content->needed_mbps;
+    } else if (!needed_bandwidths_.empty()) {
+      needed_bandwidths_.erase(index);
+    }
     if (origins_[index].node != kNoNode) {
       set_usage(origins_[index].node, *content);
     }
@@ -312,9 +325,13 @@ void Database::set_usage(NodeIndex node, const BandwidthContent& content) {
   const bool is_applicable =
       content.links.size() == edges.size() && content.layout_hash == compute_layout_hash(graph_, node);
   for (std::size_t index = 0; index < edges.size(); ++index) {
+    const Edge& edge = graph_.get_edge(edges[index]);
+    const Mbps old_free_mbps = edge.free_mbps;
     graph_.set_bandwidth(edges[index],
                          make_link_bandwidth(graph_.get_details(edges[index]).reservable_mbps,
                                              is_applicable ? content.links[index] : LinkUsage{}));
+    large_increase_count_ +=
+        edge.free_mbps > old_free_mbps && !is_within_threshold(old_free_mbps, edge.free_mbps) ? 1 : 0;
   }
 }
 
@@ -336,6 +353,7 @@ void Database::remove_origin(OriginIndex index) {
     graph_.remove_router(origin.node);
   }
   origin_indexes_.erase(origin.router);
+  needed_bandwidths_.erase(index);
   free_origins_.push_back(index);
   subtract_digests(origin, total_digests_);
   unreachable_origins_version_.reset();

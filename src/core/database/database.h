@@ -82,6 +82,10 @@ class Database {
   bool is_drain_advertised(DrainId drain);
   // Returns whether a result of is_drain_advertised may have changed since the last call.
   bool take_drain_change();
+  // The largest needed_mbps in the bandwidth records of reachable routers.
+  Mbps get_needed_mbps();
+  // Counts the records that have raised a link's free bandwidth beyond the threshold.
+  [[nodiscard]] std::uint64_t get_large_increase_count() const { return large_increase_count_; }
   // Each is a sum over the records of one kind from reachable routers.
   PerKind<std::uint64_t> get_digests();
   std::uint64_t get_combined_digest();
@@ -126,6 +130,8 @@ class Database {
   absl::flat_hash_map<RouterId, OriginIndex> origin_indexes_;
   absl::flat_hash_map<NodeIndex, std::vector<DrainId>> advertised_drains_;  // Sorted, and not empty.
   absl::flat_hash_map<NodeIndex, DeferredTopology> deferred_topologies_;
+  absl::flat_hash_map<OriginIndex, Mbps> needed_bandwidths_;  // Unless it is 0.
+  std::uint64_t large_increase_count_ = 0;
   std::optional<std::uint64_t> drains_routing_version_;  // nullopt after a record with drains has changed.
   UnixTime changed_at_;
   UnixTime routing_changed_at_;

@@ -160,6 +160,7 @@ std::string encode_topology(const TopologyContent& content) {
 std::string encode_bandwidth(const BandwidthContent& content) {
   wire::BandwidthRecord message;
   message.set_layout_hash(content.layout_hash);
+  message.set_needed_mbps(static_cast<std::uint32_t>(content.needed_mbps));
   for (const LinkUsage& usage : content.links) {
     std::uint32_t mask = 0;
     for (std::size_t field = 0; field < kUsageFieldCount; ++field) {
@@ -215,6 +216,7 @@ tl::expected<const BandwidthContent*, std::string> RecordDecoder::decode_bandwid
     return tl::unexpected(*error);
   }
   bandwidth_.layout_hash = bandwidth_message_.layout_hash();
+  bandwidth_.needed_mbps = bandwidth_message_.needed_mbps();
   bandwidth_.links.clear();
   auto value = bandwidth_message_.values_mbps().begin();
   for (std::uint32_t mask : bandwidth_message_.field_masks()) {

@@ -32,7 +32,16 @@ struct LinkUsage {
 struct BandwidthContent {
   std::uint64_t layout_hash = 0;
   std::vector<LinkUsage> links;
+  Mbps needed_mbps = 0;
 };
+
+// Whether two values of unreserved bandwidth differ by so little that the record of the change may be
+// postponed.
+constexpr bool is_within_threshold(Mbps first_mbps, Mbps second_mbps) {
+  constexpr Mbps kThresholdPercent = 2;
+  return 100 * std::max(first_mbps, second_mbps) <=
+         (100 + kThresholdPercent) * std::min(first_mbps, second_mbps);
+}
 
 LinkUsage make_link_usage(Mbps reservable_mbps, const LinkBandwidth& bandwidth);
 LinkBandwidth make_link_bandwidth(Mbps reservable_mbps, const LinkUsage& usage);

@@ -12,7 +12,7 @@ namespace {
 
 // The cost of an entry of a batch, and what installing a newer record adds.
 constexpr WorkUnits kEntryUnits = 1;
-constexpr PerKind<WorkUnits> kInstallUnits{.topology = 56, .bandwidth = 6};
+constexpr PerKind<WorkUnits> kInstallUnits{.topology = 40, .bandwidth = 4};
 constexpr int kAnnouncementsPerStep = 128;
 // Beyond this, a neighbor's backlog is applied at once, so that its memory has a bound.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 20U;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/database/record_codec.h"
 #include "core/model/link_state_timing.h"
 #include "core/model/ticks.h"
 
@@ -42,6 +43,15 @@ Urgency classify_change(const EdgeDetails& advertised, const LocalLinkState& cur
     return Urgency::kUrgent;
   }
   return is_minor_change(advertised, current) ? Urgency::kMinor : Urgency::kOrdinary;
+}
+
+bool is_negligible_change(const EdgeDetails& advertised, const LocalLinkState& current, Mbps needed_mbps) {
+  return current.reservable_mbps == advertised.reservable_mbps && current.load_mbps == advertised.load_mbps &&
+         std::ranges::equal(advertised.unreserved_mbps, current.unreserved_mbps,
+                            [needed_mbps](Mbps advertised_mbps, Mbps current_mbps) {
+                              return is_within_threshold(advertised_mbps, current_mbps) &&
+                                     (current_mbps <= advertised_mbps || advertised_mbps >= needed_mbps);
+                            });
 }
 
 TimePoint get_advertisement_time(Urgency urgency, Instant now, const Timers& timers, RouterId router,

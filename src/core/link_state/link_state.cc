@@ -109,6 +109,10 @@ void LinkState::set_withdrawal_delay(Duration delay) {
   modules_->originator.set_withdrawal_delay(delay);
 }
 
+void LinkState::set_needed_bandwidth(Mbps needed_mbps) {
+  modules_->originator.set_needed_bandwidth(needed_mbps);
+}
+
 void LinkState::handle_bandwidth_changed() {
   modules_->originator.handle_bandwidth_changed();
 }

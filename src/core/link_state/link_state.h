@@ -48,6 +48,8 @@ class LinkState {
   [[nodiscard]] const std::string& get_topology_body(RouterId router) const;
   // The record of a lost link waits this long, which leaves the CPU to the repairs.
   void set_withdrawal_delay(Duration delay);
+  // The bandwidth of the largest down tunnel that has found no path, or 0. run_flooding_timers must follow.
+  void set_needed_bandwidth(Mbps needed_mbps);
   // A value that `source` returns has changed. This only sets a flag.
   void handle_bandwidth_changed();
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "core/model/invariant.h"
@@ -68,6 +69,21 @@ void Originator::handle_adjacency_change(AdjacencyChange change) {
   }
 }
 
+// Rounding up and holding the value keep searches and further down tunnels from causing records. A lower
+// value causes none either: it joins the next one.
+void Originator::set_needed_bandwidth(Mbps needed_mbps) {
+  const auto rounded_mbps = needed_mbps > 0 && synchronizer_.is_network_large()
+                                ? static_cast<Mbps>(std::bit_ceil(static_cast<std::uint64_t>(needed_mbps)))
+                                : 0;
+  if (rounded_mbps > needed_mbps_) {
+    has_unchecked_bandwidth_ = has_unadvertised_need_ = true;
+  }
+  if (rounded_mbps >= needed_mbps_ || context_.now.monotonic >= need_expires_at_) {
+    needed_mbps_ = rounded_mbps;
+    need_expires_at_ = context_.now.monotonic + kMaxPostponement;
+  }
+}
+
 void Originator::handle_conflicting_version(RecordKind kind, const RecordVersion& version) {
   replace_at_[kind] = std::min(replace_at_[kind], versions_.advance_past(version));
 }
@@ -84,6 +100,13 @@ void Originator::run_timers() {
   }
   if (now >= bandwidth_check_at_) {
     check_bandwidth();
+  }
+  if (const std::uint64_t count = database_.get_large_increase_count();
+      std::exchange(large_increase_count_, count) != count) {
+    last_large_increase_at_ = now;
+  }
+  if (now >= bandwidth_due_at_ && may_postpone_bandwidth()) {
+    bandwidth_due_at_ = get_next_tick(context_.now, timers_.bandwidth_pacing_interval);
   }
   if (now >= bandwidth_due_at_ || is_replacement_due(RecordKind::kBandwidth)) {
     update_bandwidth();
@@ -147,7 +170,7 @@ void Originator::check_bandwidth() {
   has_unchecked_bandwidth_ = false;
   bandwidth_check_at_ = kNever;
   const Graph& graph = database_.get_graph();
-  Urgency urgency = Urgency::kMinor;
+  Urgency urgency = has_unadvertised_need_ ? Urgency::kOrdinary : Urgency::kMinor;
   for (const EdgeIndex edge : graph.get_node(get_own_node()).out_edges) {
     const EdgeDetails& advertised = graph.get_details(edge);
     const LocalLinkState current = source_(advertised.link);
@@ -155,7 +178,24 @@ void Originator::check_bandwidth() {
   }
   if (urgency == Urgency::kUrgent || !is_advertised(make_bandwidth_content())) {
     bandwidth_due_at_ = std::min(bandwidth_due_at_, get_due_time(urgency));
+    unadvertised_since_ = std::min(unadvertised_since_, bandwidth_changed_at_.monotonic);
   }
+}
+
+// Large increases show that the network keeps changing. They are never late themselves, so the exact values
+// follow within two ticks after the last change.
+bool Originator::may_postpone_bandwidth() {
+  const Duration interval = timers_.bandwidth_pacing_interval;
+  if (!synchronizer_.is_network_large() || has_unadvertised_need_ ||
+      last_large_increase_at_ + interval < context_.now.monotonic ||
+      get_next_tick(context_.now, interval) > unadvertised_since_ + kMaxPostponement) {
+    return false;
+  }
+  const Graph& graph = database_.get_graph();
+  const Mbps needed_mbps = database_.get_needed_mbps();
+  return std::ranges::all_of(graph.get_node(get_own_node()).out_edges, [&](EdgeIndex edge) {
+    return is_negligible_change(graph.get_details(edge), source_(graph.get_details(edge).link), needed_mbps);
+  });
 }
 
 void Originator::update_topology() {
@@ -203,8 +243,8 @@ std::string Originator::make_topology_body() {
 }
 
 void Originator::update_bandwidth() {
-  has_unchecked_bandwidth_ = false;
-  bandwidth_check_at_ = bandwidth_due_at_ = kNever;
+  has_unchecked_bandwidth_ = has_unadvertised_need_ = false;
+  bandwidth_check_at_ = bandwidth_due_at_ = unadvertised_since_ = kNever;
   const auto has_new_reservable = [this](const AdvertisedLink& link) {
     return source_(make_link_id(link.settings.name)).reservable_mbps != link.settings.reservable_mbps;
   };
@@ -218,7 +258,8 @@ void Originator::update_bandwidth() {
 }
 
 BandwidthContent Originator::make_bandwidth_content() const {
-  BandwidthContent content{.layout_hash = compute_layout_hash(database_.get_graph(), get_own_node())};
+  BandwidthContent content{.layout_hash = compute_layout_hash(database_.get_graph(), get_own_node()),
+                           .needed_mbps = needed_mbps_};
   for (const AdvertisedLink& link : topology_.links) {
     const LocalLinkState state = source_(make_link_id(link.settings.name));
     content.links.push_back(make_link_usage(state.reservable_mbps, {state.unreserved_mbps, state.load_mbps}));
@@ -229,8 +270,9 @@ BandwidthContent Originator::make_bandwidth_content() const {
 // Empty links need no record.
 bool Originator::is_advertised(const BandwidthContent& content) const {
   const Record& record = get_own_record(RecordKind::kBandwidth);
-  return record.is_present() ? encode_bandwidth(content) == record.body
-                             : content.links == std::vector<LinkUsage>(content.links.size());
+  return record.is_present()
+             ? encode_bandwidth(content) == record.body
+             : content.needed_mbps == 0 && content.links == std::vector<LinkUsage>(content.links.size());
 }
 
 void Originator::originate_record(RecordKind kind, const std::string& body) {

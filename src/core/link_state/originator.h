@@ -29,6 +29,8 @@ class Originator {
   void handle_adjacency_change(AdjacencyChange change);
   void handle_delay_changed() { update_topology(); }
   void handle_bandwidth_changed() { has_unchecked_bandwidth_ = true; }
+  // The bandwidth of the largest down tunnel that has found no path, or 0.
+  void set_needed_bandwidth(Mbps needed_mbps);
   // The network holds `version` of an own record, which is newer than the database's.
   void handle_conflicting_version(RecordKind kind, const RecordVersion& version);
 
@@ -46,6 +48,8 @@ class Originator {
   [[nodiscard]] TimePoint get_pacing_deadline() const;
   [[nodiscard]] TimePoint get_due_time(Urgency urgency) const;
   void check_bandwidth();
+  // Whether the bandwidth record, which is due, may wait for another tick.
+  [[nodiscard]] bool may_postpone_bandwidth();
   // These originate a record only if its content changed, or if it must replace a conflicting one.
   void update_topology();
   void update_bandwidth();
@@ -85,6 +89,13 @@ class Originator {
   Instant bandwidth_changed_at_;           // The first change since the last check.
   TimePoint bandwidth_check_at_ = kNever;  // The next round, at which the changes are classified.
   TimePoint bandwidth_due_at_ = kNever;
+  TimePoint unadvertised_since_ = kNever;  // The first change that the record lacks, once it is checked.
+
+  std::uint64_t large_increase_count_ = 0;  // That of the database, as of `last_large_increase_at_`.
+  TimePoint last_large_increase_at_ = TimePoint::min();
+  Mbps needed_mbps_ = 0;
+  TimePoint need_expires_at_ = TimePoint::min();
+  bool has_unadvertised_need_ = false;
 };
 
 }  // namespace pomona

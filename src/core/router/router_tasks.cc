@@ -150,6 +150,7 @@ void Router::Modules::run_planning() {
 }
 
 void Router::Modules::run_flooding() {
+  link_state.set_needed_bandwidth(head_end.find_needed_mbps());
   if (link_state.run_flooding_timers()) {
     scheduler.record_change();
     propagate_changes();

@@ -54,6 +54,7 @@ class HeadEnd {
   // Starts the searches and moves that are due.
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] Mbps find_needed_mbps() const { return queue_.find_needed_mbps(); }
   void fill_status(StatusView& status) const;
 
   // In head_end_handover.cc. The first names a write or a setup that a restart would lose.

@@ -157,6 +157,16 @@ void SetupQueue::run_next_step(const std::function<void(Setup&)>& serve) {
   }
 }
 
+// The first key of each priority has its largest tunnel.
+Mbps SetupQueue::find_needed_mbps() const {
+  Mbps needed_mbps = 0;
+  for (auto key = blocked_.begin(); key != blocked_.end() && key->work_class <= WorkClass::kRestoration;
+       key = blocked_.upper_bound({key->work_class, key->needs_search, key->priority, kMaxMbps})) {
+    needed_mbps = std::max(needed_mbps, -key->negated_bandwidth_mbps);
+  }
+  return needed_mbps;
+}
+
 bool SetupQueue::can_serve_queued() const {
   return !queued_.empty() && (queued_.begin()->work_class != WorkClass::kMove ||
                               unanswered_move_count_ < context_.overload.get_move_window());

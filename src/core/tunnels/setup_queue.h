@@ -47,6 +47,8 @@ class SetupQueue : HeadEndPart {
   // Signaling whose timer has expired.
   void run_next_step(const std::function<void(Setup&)>& serve);
   [[nodiscard]] TimePoint get_next_deadline() const;
+  // The bandwidth of the largest blocked restoration, or 0.
+  [[nodiscard]] Mbps find_needed_mbps() const;
   [[nodiscard]] bool has_queued_setups() const { return !queued_.empty(); }
   [[nodiscard]] bool has_pending_work() const {
     return !queued_.empty() || !retries_.empty() || !timers_.empty();

@@ -45,6 +45,22 @@ TEST(BandwidthPacingTest, FillingEmptyingAndLoadStepsAreUrgent) {
   EXPECT_EQ(classify_free_change(80'000, 80'000, 30'000), Urgency::kUrgent);
 }
 
+TEST(BandwidthPacingTest, ChangeIsNegligibleWithinTwoPercentUnlessADownTunnelNeedsIt) {
+  const auto is_negligible = [](Mbps current_mbps, Mbps needed_mbps, Mbps load_mbps = 0) {
+    EdgeDetails advertised{.capacity_mbps = kCapacityMbps, .reservable_mbps = kCapacityMbps};
+    advertised.unreserved_mbps.fill(10'000);
+    LocalLinkState current{.reservable_mbps = kCapacityMbps, .load_mbps = load_mbps};
+    current.unreserved_mbps.fill(current_mbps);
+    return is_negligible_change(advertised, current, needed_mbps);
+  };
+  EXPECT_TRUE(is_negligible(10'200, 10'000));
+  EXPECT_FALSE(is_negligible(10'201, 0));
+  EXPECT_TRUE(is_negligible(9'804, 20'000));
+  EXPECT_FALSE(is_negligible(9'803, 0));
+  EXPECT_FALSE(is_negligible(10'001, 10'001));
+  EXPECT_FALSE(is_negligible(10'000, 0, 1));
+}
+
 TEST(BandwidthPacingTest, RoutersOfLargeNetworkTakeTurnsWithMinorChanges) {
   EXPECT_THAT(collect_delays_ms(Urgency::kMinor, 2000), ElementsAre(900));
   EXPECT_THAT(collect_delays_ms(Urgency::kMinor, 2001), ElementsAre(900, 1900));
