@@ -28,6 +28,7 @@ ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"
 # The triggers of the others are races, so their scripts can pass.
 DETERMINISTIC_BUGS = {
     "lab_apply_waits_for_new_replica_of_later_host",
+    "restart_misses_tls_group_of_dialing_neighbor",
 }
 # Beyond those of ISOLATION_COMMAND.
 REQUIRED_PROGRAMS = {
