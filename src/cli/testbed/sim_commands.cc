@@ -38,6 +38,7 @@ ExitStatus run_simulation(const SimRunOptions& options, bool is_json) {
   SimulatorOptions simulator_options = options.simulator;
   if (options.cpu_model.core_count > 0) {
     simulator_options.cpu_model = options.cpu_model;
+    simulator_options.cpu_model->reports_arrival_times = true;
   }
   Simulator simulator(workload.topology, std::move(settings), simulator_options);
   const Report report = require_value(

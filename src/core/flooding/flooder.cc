@@ -300,7 +300,7 @@ TimePoint Flooder::get_topology_flush_time(const FloodingNeighbor& neighbor) con
   const bool is_restoring = context_.now.monotonic < restoration_ends_at_;
   const TimePoint flush_time = topology_throttle_.get_next_flush_time(is_restoring);
   if (queue.has_synchronization() && is_restoring) {
-    return flush_time;
+    return std::max(flush_time, context_.overload.get_withdrawal_time());
   }
   return std::max({flush_time, restoration_ends_at_, context_.overload.get_flush_time()});
 }

@@ -94,6 +94,9 @@ void Originator::run_timers() {
     loading_ends_at_ = kNever;
     align_link_up();
   }
+  if (withdrawal_due_at_ <= now) {
+    withdrawal_due_at_ = std::max(withdrawal_due_at_, context_.overload.get_withdrawal_time());
+  }
   if (now >= std::min({get_link_up_time(), penalty_ends_at_, withdrawal_due_at_}) ||
       is_replacement_due(RecordKind::kTopology)) {
     update_topology();

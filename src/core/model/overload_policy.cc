@@ -12,8 +12,10 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-// The other work runs for at least this long between two windows, so a series of failures cannot stop it.
+// Windows with a shorter gap count as one, so a series of failures cannot stop the other work.
 constexpr Duration kMinRepairWindowGap = milliseconds(50);
+// Each extension costs a round of notices, and many routers renew the window at about the same time.
+constexpr Duration kMinRepairWindowExtension = kRepairWindow / 4;
 
 constexpr Duration kToleratedLag = milliseconds(2);
 constexpr Duration kSaturationLag = milliseconds(6);
@@ -110,10 +112,14 @@ void OverloadPolicy::record_tick(TimePoint due_time, TimePoint now) {
 }
 
 bool OverloadPolicy::open_repair_window(TimePoint now, Duration length) {
-  if (length <= Duration{} || now < repair_window_end_ + kMinRepairWindowGap) {
+  if (now >= repair_window_end_ + kMinRepairWindowGap) {
+    max_repair_window_end_ = now + kMaxRepairWindow;
+  }
+  const TimePoint end = std::min(now + std::min(length, kRepairWindow), max_repair_window_end_);
+  if (end <= now || end < repair_window_end_ + kMinRepairWindowExtension) {
     return false;
   }
-  repair_window_end_ = now + std::min(length, kRepairWindow);
+  repair_window_end_ = end;
   return true;
 }
 

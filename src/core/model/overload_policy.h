@@ -15,8 +15,12 @@ namespace pomona {
 
 struct RouterSettings;
 
-// How long the repairs of a failure have precedence over all other work.
-inline constexpr Duration kRepairWindow = std::chrono::milliseconds(110);
+// How long the repairs of a failure have precedence over all other work. Repairs that wait for a core and
+// further failures renew the window, up to kMaxRepairWindow in all.
+inline constexpr Duration kRepairWindow = std::chrono::milliseconds(70);
+inline constexpr Duration kMaxRepairWindow = 3 * kRepairWindow;
+// The record of a lost link floods this long before the window ends, ahead of the work that has waited.
+inline constexpr Duration kWithdrawalLead = std::chrono::milliseconds(15);
 
 // What a router adds to the hold time of its leases.
 struct LeaseGrace {
@@ -35,13 +39,17 @@ class OverloadPolicy {
   void record_planning(TimePoint now);
 
   // A link with LSPs has failed, here or elsewhere, and its repairs have precedence for `length`, which is
-  // limited to kRepairWindow. Returns false if the last window is still open, or has only just ended.
+  // limited to kRepairWindow. Returns false if that adds little to the window, or would exceed its maximum.
   bool open_repair_window(TimePoint now, Duration length);
   // Deferrable output waits until `end_time`.
   void set_batch_end(TimePoint end_time) { batch_end_ = end_time; }
 
   // Until this time, the router starts no request, move or plan.
   [[nodiscard]] TimePoint get_repair_window_end() const { return repair_window_end_; }
+  // Until this time, the record of a lost link waits.
+  [[nodiscard]] TimePoint get_withdrawal_time() const {
+    return std::max(repair_window_end_, TimePoint::min() + kWithdrawalLead) - kWithdrawalLead;
+  }
   // When work of `work_class` may next start.
   [[nodiscard]] TimePoint get_start_time(WorkClass work_class) const;
   // Until this time, output that no repair waits for starts no frame and no storage write.
@@ -76,6 +84,7 @@ class OverloadPolicy {
   Duration hold_time_{};
 
   TimePoint repair_window_end_ = TimePoint::min();
+  TimePoint max_repair_window_end_;
   TimePoint batch_end_ = TimePoint::min();
   TimePoint planning_time_ = TimePoint::min();  // Planning pauses until then.
 

@@ -9,21 +9,13 @@ namespace {
 
 // Routers whose views differ could pass a repair back and forth.
 constexpr std::uint32_t kMaxSearchCount = 16;
+// A search after a failed link counts as this many. A bypass that keeps meeting such links circles a lost
+// region, in which its head-end may lie.
+constexpr std::uint32_t kFailedLinkSearchCount = 4;
 constexpr WorkUnits kSearchedRepairUnits = 4;
 // The searches may spend the budget of this many slices, about 3 ms. Each further slice would wait for a
 // core, and send its own frames over every link of the bypasses.
 constexpr WorkUnits kSearchBudgetMultiple = 12;
-
-// Returns what the repair of the Detached `hop` starts from.
-RepairContext make_context(const Hop& hop) {
-  const auto& detached = *hop.find_state<upstream::Detached>();
-  if (detached.lost_link == kNoLink) {
-    return *detached.context;
-  }
-  const auto route = hop.get_upstream_route();
-  return {.old_route = {route.begin(), route.end()},
-          .earlier_lost_link = detached.context ? detached.context->old_route.back() : kNoLink};
-}
 
 }  // namespace
 
@@ -51,20 +43,24 @@ void BypassRouter::add_hop(const DetachedHop& detached) {
   }
   if (const Hop* hop = repair_.find_detached_hop(detached)) {
     queue_.push({hop->path.priority, hop->path.bandwidth_mbps, detached});
+    queued_mbps_ += hop->path.bandwidth_mbps;
+    ++queued_count_;
   }
 }
 
-void BypassRouter::route_queued_hops() {
+void BypassRouter::route_queued_hops(std::size_t max_message_count) {
   full_links_.update_ted(ted_);
   update_incoming_edges();
   tree_.begin_searches(ted_.get_bandwidth(), excluded_edges_, context_.now.monotonic);
+  const std::size_t end_count = message_count_ + max_message_count;
   do {
     context_.budget.charge(kSearchedRepairUnits);
     if (Hop* hop = repair_.find_detached_hop(queue_.top().detached)) {
-      route_hop(*hop);
+      route_hop(*hop, queue_.top().detached.full_link.link);
     }
     queue_.pop();
-  } while (!queue_.empty() && !context_.budget.is_exhausted(kSearchBudgetMultiple));
+  } while (!queue_.empty() && message_count_ < end_count &&
+           !context_.budget.is_exhausted(kSearchBudgetMultiple));
 }
 
 // The hops that arrive on a link show what its owner has reserved, long before any record does.
@@ -81,10 +77,10 @@ void BypassRouter::update_incoming_edges() {
   }
 }
 
-void BypassRouter::route_hop(Hop& hop) {
+void BypassRouter::route_hop(Hop& hop, LinkId blocking_link) {
   const PathMessage& message = hop.path;
   const auto& detached = *hop.find_state<upstream::Detached>();
-  RepairContext context = make_context(hop);
+  RepairContext context = make_repair_context(hop);
   const std::optional<BrokenPath> path = resolve_path(hop, context.old_route);
   if (!path || !settings_.restoration.detours || detached.cause == DetachCause::kPrefixLost ||
       context.search_count >= kMaxSearchCount) {
@@ -108,6 +104,11 @@ void BypassRouter::route_hop(Hop& hop) {
   if (!bypass ||
       !meets_constraints(ted_.get_bandwidth(), message.constraints.get(), bypass->apply(path->edges))) {
     bypass = search_exactly(message, *path);
+  } else if (detached.cause == DetachCause::kBypassBlocked &&
+             is_worth_exact_search(hop, context, bypass->apply(path->edges))) {
+    if (std::optional<Bypass> shorter = search_exactly(message, *path)) {
+      bypass = std::move(shorter);
+    }
   }
   if (!bypass) {
     abandon_lsp(hop, std::nullopt);
@@ -115,11 +116,25 @@ void BypassRouter::route_hop(Hop& hop) {
   }
   ted_.assume_reserved(bypass->edges, message.bandwidth_mbps);
   ++(detached.cause == DetachCause::kBypassBlocked ? rerouted_count_ : searched_count_);
-  ++context.search_count;
+  const EdgeIndex blocking_edge = ted_.get_graph().find_edge(ted_.get_own_node(), blocking_link);
+  context.search_count +=
+      blocking_edge != kNoEdge && ted_.has_failed(blocking_edge) ? kFailedLinkSearchCount : 1;
   Route route(context.old_route.begin(), context.old_route.begin() + bypass->branch_index);
   std::ranges::copy(ted_.make_route(bypass->edges), std::back_inserter(route));
   start_repair(hop, {.route = std::move(route), .context = std::move(context)},
                path->edges.size() - bypass->merge_index, measure_repair(ted_, path->edges, *bypass));
+}
+
+// The tree leads every bypass to this router, however far the blocked one has strayed. So a tunnel searches
+// its whole path if its stretch, weighted by its bandwidth, exceeds the mean bandwidth.
+bool BypassRouter::is_worth_exact_search(const Hop& hop, const RepairContext& context,
+                                         std::span<const EdgeIndex> repaired_path) const {
+  const auto old_metric = static_cast<double>(
+      ted_.measure_path(ted_.resolve_route(hop.path.head_end, context.old_route)).metric +
+      ted_.get_finder().get_least_metric(ted_.get_graph().get_edge(repaired_path.back()).to));
+  const double added_metric = static_cast<double>(ted_.measure_path(repaired_path).metric) - old_metric;
+  return added_metric * static_cast<double>(hop.path.bandwidth_mbps * queued_count_) >
+         old_metric * static_cast<double>(queued_mbps_);
 }
 
 // The prefix ends before any router that now lies downstream.
@@ -168,7 +183,8 @@ std::optional<Bypass> BypassRouter::search_exactly(const PathMessage& message, c
                      {.bandwidth_mbps = message.bandwidth_mbps,
                       .priority = message.priority,
                       .constraints = message.constraints.get(),
-                      .excluded_edges = excluded_edges_},
+                      .excluded_edges = excluded_edges_,
+                      .hop_cost = tree_.get_hop_metric()},
                      path);
 }
 
@@ -188,7 +204,7 @@ void BypassRouter::start_planned_repair(Hop& hop, const Bypass& bypass, RepairDe
   for (const EdgeIndex edge : bypass.edges) {
     route.push_back(ted_.get_graph().get_details(edge).link);
   }
-  start_repair(hop, {.route = std::move(route), .is_planned = true, .context = make_context(hop)},
+  start_repair(hop, {.route = std::move(route), .is_planned = true, .context = make_repair_context(hop)},
                old_route.size() - bypass.merge_index, delays);
 }
 
@@ -198,13 +214,32 @@ void BypassRouter::start_repair(Hop& hop, SpliceMessage splice, std::size_t suff
     abandon_lsp(hop, std::nullopt);
     return;
   }
+  message_count_ += splice.route.size();
   splice.lsp = hop.path.lsp;
   splice.merge_index = static_cast<std::uint32_t>(splice.route.size());
   std::ranges::copy(hop.get_downstream_route().last(suffix_size), std::back_inserter(splice.route));
   splice.age_limit = AgeLimit::compute_for_tail_end(splice.route.size(),
                                                     2 * delays.total + compute_undeclared_round_trip(hop))
                          .extend(2 * delays.suffix, static_cast<Duration::rep>(suffix_size));
+  if (splice.is_planned) {  // A searched bypass is too likely to be blocked.
+    splice.due_time = target_time_ - estimate_repair_time(hop, splice, delays);
+  }
   repair_.splice_hop(hop, std::move(splice));
+}
+
+Duration BypassRouter::estimate_repair_time(const Hop& hop, const SpliceMessage& splice,
+                                            RepairDelays delays) const {
+  const Graph& graph = ted_.get_graph();
+  const auto links = hop.get_downstream_route();
+  Duration time = delays.total - delays.suffix + kRepairHopTime * splice.merge_index;
+  NodeIndex node = ted_.get_own_node();
+  for (const LinkId link : links.first(links.size() - (splice.route.size() - splice.merge_index))) {
+    if (const EdgeIndex edge = graph.find_edge(node, link); edge != kNoEdge) {
+      time += Duration(graph.get_edge(edge).delay_us) + kRepairHopTime;
+      node = graph.get_edge(edge).to;
+    }
+  }
+  return time;
 }
 
 // The age limit of a hop reflects the measured round trip from the head-end.
@@ -224,18 +259,21 @@ Duration BypassRouter::compute_undeclared_round_trip(const Hop& hop) const {
 
 void BypassRouter::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {
   ++abandoned_count_;
-  const RepairContext context = make_context(hop);
-  const EdgeList prefix = resolve_prefix(hop.path.head_end, context.old_route);
+  report_abandoned_lsp(hop.path.lsp, hop.path.head_end, make_repair_context(hop), planned_route);
+  repair_.abandon_hop(hop);
+}
+
+void BypassRouter::report_abandoned_lsp(LspId lsp, RouterId head_end, const RepairContext& context,
+                                        const PlannedRoute& planned_route) {
+  const EdgeList prefix = resolve_prefix(head_end, context.old_route);
   const Graph& graph = ted_.get_graph();
-  const RouterId router =
-      prefix.empty() ? hop.path.head_end : graph.get_node(graph.get_edge(prefix.back()).to).id;
+  const RouterId router = prefix.empty() ? head_end : graph.get_node(graph.get_edge(prefix.back()).to).id;
   wire::AbandonedLsps::Lsp& entry = *abandoned_lsps_[router].mutable_abandoned()->add_lsps();
-  encode_lsp(hop.path.lsp, entry);
+  encode_lsp(lsp, entry);
   encode_planned_route(planned_route, entry);
-  entry.set_head_end(to_integer(hop.path.head_end));
+  entry.set_head_end(to_integer(head_end));
   entry.set_lost_link(to_integer(context.old_route.back()));
   entry.set_earlier_lost_link(to_integer(context.earlier_lost_link));
-  repair_.abandon_hop(hop);
 }
 
 void BypassRouter::handle_abandoned_lsps(const wire::AbandonedLsps& abandoned) {

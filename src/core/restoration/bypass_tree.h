@@ -18,6 +18,9 @@ class BypassTree {
   // It ends at the first router of the suffix that it meets. The tree knows no constraints.
   [[nodiscard]] std::optional<Bypass> find_bypass(const BrokenPath& path, Mbps bandwidth_mbps);
 
+  // What a search adds to the metric of each link.
+  [[nodiscard]] std::uint32_t get_hop_metric() const { return static_cast<std::uint32_t>(hop_cost_ / 100); }
+
   // After a find_bypass without a result: whether `node` has a path to this router,
   [[nodiscard]] bool is_reached(NodeIndex node) const { return labels_[node].is_settled; }
   // and whether a drained or congested edge from one of the other nodes has room.

@@ -41,11 +41,11 @@ void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link
 }
 
 void FailureNotifier::add_known_failures(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
-  if (std::exchange(sent_failure_counts_[link], ted_.get_failure_count()) == ted_.get_failure_count()) {
-    return;
-  }
+  const std::span<const LinkFailure> failures = ted_.get_failures();
+  const std::uint64_t new_count =
+      ted_.get_failure_count() - std::exchange(sent_failure_counts_[link], ted_.get_failure_count());
   std::size_t byte_count = 0;
-  for (const LinkFailure& failure : ted_.get_failures()) {
+  for (const LinkFailure& failure : failures.last(std::min<std::size_t>(new_count, failures.size()))) {
     if (byte_count < max_bytes && ted_.get_graph().get_edge(failure.edge).is_usable) {
       byte_count += (*frame.add_known_failures() = make_notification(failure.edge)).ByteSizeLong();
     }

@@ -10,12 +10,20 @@
 namespace pomona {
 namespace {
 
-// Most repairs are over by then, and the record still floods ahead of the work that has waited for them.
-constexpr Duration kWithdrawalDelay = kRepairWindow - std::chrono::milliseconds(30);
 constexpr WorkUnits kPlannedRepairUnits = 2;
-// Each slice starts a wave of frames over many hops, and on a busy machine the next slice comes tens of
-// milliseconds later. So the repairs of one failure take several slices' budget at once.
-constexpr std::size_t kMaxPlannedRepairsPerSlice = 2000;
+// Bounds the time of a slice.
+constexpr std::size_t kMaxRepairsPerSlice = 2000;
+// The repairs of one slice travel as one batch, which each router handles whole before the next one can
+// start. So a batch has about this many messages over all its hops, and the routers of a long path work in
+// parallel.
+constexpr std::size_t kBatchMessageCount = 3000;
+// Batches are paced to about the time that a router needs for a repair, so that none catches up with another.
+// A slice that waits for a core starts all that have become due, since further frames would add to the load.
+constexpr Duration kRepairInterval = std::chrono::microseconds(8);
+// The repairs of a failure aim at the time that this share of them needs on the old routes, plus a detour.
+constexpr std::ptrdiff_t kTargetPercent = 95;
+constexpr Duration kDetourTime = std::chrono::milliseconds(4);
+constexpr Duration kMaxTargetTime = std::chrono::milliseconds(20);
 
 LinkId get_lost_link(const Hop& hop) {
   const auto* detached = hop.find_state<upstream::Detached>();
@@ -54,7 +62,7 @@ void Restoration::handle_adjacency_down(LinkId link, bool is_silent) {
 
 Duration Restoration::get_withdrawal_delay() const {
   return settings_.restoration.repairs_segments() && signaling_.get_evidence().has_entries()
-             ? kWithdrawalDelay
+             ? kRepairWindow - kWithdrawalLead
              : Duration{};
 }
 
@@ -66,6 +74,9 @@ void Restoration::run_due_work() {
     signaling_.resume_waiting_hops();
     take_detached_hops();
   }
+  for (const EndedRepair& ended : repair_.take_ended_repairs()) {
+    router_.report_abandoned_lsp(ended.lsp, ended.head_end, ended.context, std::nullopt);
+  }
   router_.send_abandoned_lsps();
 }
 
@@ -73,11 +84,11 @@ TimePoint Restoration::get_next_deadline() const {
   if (router_.has_queued_hops() || router_.has_abandoned_lsps()) {
     return context_.now.monotonic;
   }
-  return std::min(repair_.get_next_deadline(), detached_hops_.empty() ? kNever : get_diagnosis_deadline());
+  return std::min(repair_.get_next_deadline(), detached_hops_.empty() ? kNever : get_batch_time());
 }
 
-TimePoint Restoration::get_diagnosis_deadline() const {
-  return std::min(diagnosis_deadline_, ted_.get_diagnosis().evidence_deadline);
+TimePoint Restoration::get_batch_time() const {
+  return next_batch_time_.value_or(std::min(diagnosis_deadline_, ted_.get_diagnosis().evidence_deadline));
 }
 
 void Restoration::fill_status(StatusView& status) const {
@@ -88,34 +99,34 @@ void Restoration::fill_status(StatusView& status) const {
 
 void Restoration::take_detached_hops() {
   const bool was_waiting = !detached_hops_.empty();
+  std::vector<Duration> times;  // From here to the head-ends, on the old routes.
   for (const DetachedHop& detached : repair_.take_detached_hops()) {
     const Hop* hop = repair_.find_detached_hop(detached);
     if (hop != nullptr && hop->find_state<upstream::Detached>()->cause == DetachCause::kLinkFailure) {
       detached_hops_.push_back(detached);
+      times.push_back((hop->path.round_trip / 2) + (kRepairHopTime * hop->path.hop_index));
     } else {
       router_.add_hop(detached);
     }
   }
   if (!was_waiting && !detached_hops_.empty()) {
     diagnosis_deadline_ = ted_.get_diagnosis().evidence_deadline;
+    const auto time = times.begin() + (std::ssize(times) * kTargetPercent / 100);
+    std::ranges::nth_element(times, time);
+    router_.set_target_time(context_.now.monotonic + std::min(*time + kDetourTime, kMaxTargetTime));
   }
 }
 
 // Planned repairs go first, since their plan has counted their bandwidth.
 void Restoration::repair_detached_hops() {
-  const bool is_diagnosed = get_diagnosis_deadline() <= context_.now.monotonic;
-  if (!is_diagnosed && !router_.has_queued_hops()) {
+  const bool is_batch_due = !detached_hops_.empty() && get_batch_time() <= context_.now.monotonic;
+  if (!is_batch_due && !router_.has_queued_hops()) {
     return;
   }
   excluded_edges_ = list_excluded_edges();
   router_.set_excluded_edges(excluded_edges_);
-  const std::size_t hop_count =
-      is_diagnosed ? std::min(detached_hops_.size(), kMaxPlannedRepairsPerSlice) : 0;
-  for (std::size_t index = 0; index < hop_count; ++index, detached_hops_.pop_front()) {
-    const DetachedHop& detached = detached_hops_.front();
-    if (Hop* hop = repair_.find_detached_hop(detached); hop != nullptr && !follow_plan(*hop)) {
-      router_.add_hop(detached);
-    }
+  if (is_batch_due) {
+    start_planned_batch();
   }
   for (const LinkPlan* plan : std::exchange(used_plans_, {})) {
     for (const LinkPlan::Residual& residual :
@@ -123,10 +134,32 @@ void Restoration::repair_detached_hops() {
       ted_.record_report(residual.owner, residual.link, residual.free_mbps);
     }
   }
-  if ((hop_count == 0 || detached_hops_.empty()) && router_.has_queued_hops()) {
-    router_.route_queued_hops();
+  if ((!is_batch_due || detached_hops_.empty()) && router_.has_queued_hops()) {
+    router_.route_queued_hops(kBatchMessageCount);
   }
-  context_.budget.charge(hop_count * kPlannedRepairUnits);
+}
+
+void Restoration::start_planned_batch() {
+  const TimePoint now = context_.now.monotonic;
+  auto overdue_count = (now - next_batch_time_.value_or(now)) / kRepairInterval;
+  Duration batch_duration{};
+  for (std::size_t count = 0, message_count = 0;
+       !detached_hops_.empty() && count < kMaxRepairsPerSlice && message_count < kBatchMessageCount;
+       ++count, detached_hops_.pop_front()) {
+    Hop* hop = repair_.find_detached_hop(detached_hops_.front());
+    if (hop == nullptr) {
+      continue;
+    }
+    context_.budget.charge(kPlannedRepairUnits);
+    const std::size_t earlier_count = router_.get_message_count();
+    if (!follow_plan(*hop)) {
+      router_.add_hop(detached_hops_.front());
+    } else if (overdue_count-- <= 0) {
+      message_count += router_.get_message_count() - earlier_count;
+      batch_duration += kRepairInterval;
+    }
+  }
+  next_batch_time_ = detached_hops_.empty() ? std::nullopt : std::optional(now + batch_duration);
 }
 
 void Restoration::handle_feedback(const wire::RepairFeedback& feedback) {

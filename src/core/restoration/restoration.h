@@ -38,8 +38,9 @@ class Restoration {
 
  private:
   void take_detached_hops();
-  [[nodiscard]] TimePoint get_diagnosis_deadline() const;
+  [[nodiscard]] TimePoint get_batch_time() const;
   void repair_detached_hops();
+  void start_planned_batch();
   // Returns false if no plan has a usable entry for the hop.
   bool follow_plan(Hop& hop);
   bool admit_planned_route(const PathMessage& path, const PlanEntry& entry);
@@ -54,11 +55,12 @@ class Restoration {
   FailureNotifier notifier_;
   BypassRouter router_;
 
-  std::deque<DetachedHop> detached_hops_;    // Not looked up in the plans yet.
-  TimePoint diagnosis_deadline_;             // `detached_hops_` wait no longer for further notifications.
-  TimePoint silence_ends_at_;                // Until then, more leases of a silent failure may expire.
-  std::vector<EdgeIndex> excluded_edges_;    // For the repairs of this slice.
-  std::vector<const LinkPlan*> used_plans_;  // In this slice.
+  std::deque<DetachedHop> detached_hops_;     // Not looked up in the plans yet.
+  TimePoint diagnosis_deadline_;              // `detached_hops_` wait no longer for further notifications.
+  std::optional<TimePoint> next_batch_time_;  // Once the first of `detached_hops_` have started.
+  TimePoint silence_ends_at_;                 // Until then, more leases of a silent failure may expire.
+  std::vector<EdgeIndex> excluded_edges_;     // For the repairs of this slice.
+  std::vector<const LinkPlan*> used_plans_;   // In this slice.
 
   std::uint64_t planned_repair_count_ = 0;
 };

@@ -25,7 +25,12 @@ class RepairNotices {
   [[nodiscard]] bool needs_frame(LinkId link) const;
   void fill_frame(LinkId link, wire::Frame& frame);
 
+  // When to send signaling that is due at `due_time`. It waits only where frames compete for the cores.
+  [[nodiscard]] TimePoint get_send_time(TimePoint due_time) const;
+
  private:
+  // A frame with Splices or RepairResvs has arrived at `arrival_time`.
+  void handle_repairs(TimePoint arrival_time);
   void open_window(Duration length);
   [[nodiscard]] Duration get_remaining_time() const;
 
@@ -34,8 +39,10 @@ class RepairNotices {
   const LinkState& link_state_;
   WorkUnits deferrable_units_ = 0;  // Spent on requests, moves and plans so far.
   TimePoint busy_until_ = TimePoint::min();
-  bool starts_frames_ = false;            // The router was busy when the last window opened.
-  std::vector<LinkId> unnotified_links_;  // No notice of the last window has crossed them.
+  TimePoint slice_end_;                           // Of the last slice, by a generous estimate.
+  TimePoint contended_until_ = TimePoint::min();  // A repair has recently waited for a core.
+  bool starts_frames_ = false;                    // The router was busy when the last window opened.
+  std::vector<LinkId> unnotified_links_;          // No notice of the last window has crossed them.
 };
 
 }  // namespace pomona

@@ -46,7 +46,7 @@ void charge_signaling(const wire::SignalingBatch& batch, WorkBudget& budget) {
   budget.switch_class(WorkClass::kRepair);
   budget.charge(kMessageUnits *
                 (batch.splices_size() + batch.repair_errors_size() + batch.repair_resvs_size() +
-                 batch.route_updates_size() + batch.limit_updates_size()));
+                 batch.segment_tears_size() / 4 + batch.route_updates_size() + batch.limit_updates_size()));
   budget.switch_class(WorkClass::kRequest);
   budget.charge(kMessageUnits * (batch.paths_size() + batch.resvs_size() + batch.path_errors_size() +
                                  batch.path_tears_size() / 3 + batch.notices_size() + batch.probes_size() +
@@ -111,7 +111,8 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
     }
     if (frame->has_signaling()) {
       context.budget.switch_class(WorkClass::kRequest);
-      signaling.handle_batch(link, frame->signaling());
+      signaling.handle_batch(link, frame->signaling(),
+                             context.now.monotonic - std::min(context.now.monotonic, arrival_time));
       charge_signaling(frame->signaling(), context.budget);
       planning.handle_hops_changed();
       if (!frame->signaling().repair_resvs().empty()) {
@@ -189,8 +190,9 @@ TimePoint Router::Modules::get_payload_time(LinkId link) const {
     time = kNever;
   }
   if (signaling.has_messages_for(link) && link_state.get_send_budgets(link).signaling_bytes > 0) {
-    time = std::min(time, signaling.has_urgent_messages_for(link) ? context.now.monotonic
-                                                                  : context.overload.get_flush_time());
+    const TimePoint due_time = signaling.get_due_time(link);
+    time = std::min(time, due_time == kNever ? context.overload.get_flush_time()
+                                             : repair_notices.get_send_time(due_time));
   }
   return time;
 }

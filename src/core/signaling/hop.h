@@ -23,6 +23,7 @@ struct Claim {
 struct QueuedRepair {
   bool is_planned = false;
   bool extends_bypass = false;  // The router at the other end has not admitted the LSP on that link yet.
+  TimePoint due_time = TimePoint::min();  // Until then, it may wait for a frame.
 };
 
 enum class DetachCause : std::uint8_t {

@@ -2,6 +2,7 @@
 
 #include "core/model/overloaded.h"
 #include "core/signaling/message_codec.h"
+#include "core/signaling/repair_codec.h"
 
 namespace pomona {
 namespace {
@@ -52,20 +53,6 @@ std::size_t encode_and_measure(const Message& message, Encoded* encoded) {
   return encoded->ByteSizeLong();
 }
 
-void encode_repair_resv(const Hop& hop, const QueuedRepair& repair, wire::RepairResv& encoded) {
-  encode_lsp(hop.path.lsp, encoded);
-  encoded.set_label(hop.in_label);
-  encoded.set_is_planned(repair.is_planned);
-  if (repair.extends_bypass) {
-    encode_message(hop.path, *encoded.mutable_path());
-    encoded.mutable_path()->clear_lsp_id();
-    encoded.mutable_path()->set_hop_index(hop.path.hop_index - 1);
-    encode_repair_context(*hop.find_state<upstream::Merging>()->context, hop.path.explicit_route, encoded);
-  } else {
-    encode_ids(hop.get_downstream_route(), *encoded.mutable_downstream_route());
-  }
-}
-
 }  // namespace
 
 std::size_t LinkOutbox::add_claim_list(const PathMessage& path, TimePoint now, wire::SignalingBatch& batch,
@@ -93,12 +80,19 @@ std::size_t LinkOutbox::add_claim_list(const PathMessage& path, TimePoint now, w
 std::size_t LinkOutbox::fill_batch(HopTable& hops, EvidenceTable& evidence, TimePoint now,
                                    wire::SignalingBatch& batch, std::size_t max_bytes) {
   BatchFiller filler(max_bytes);
+  RepairEncoder repairs(batch, now);
   const Overloaded encode{
       [&](const PathTearMessage& tear) {
         batch.add_path_tears(to_integer(tear.lsp.tunnel));
         batch.add_path_tears(tear.lsp.lsp_id);
         batch.add_path_tears(tear.label);
         return 3 * sizeof(std::uint64_t);
+      },
+      [&](const SegmentTearMessage& tear) {
+        const std::array<std::uint64_t, 4> values{to_integer(tear.lsp.tunnel), tear.lsp.lsp_id, tear.label,
+                                                  to_integer(tear.lost_link)};
+        batch.mutable_segment_tears()->Add(values.begin(), values.end());
+        return sizeof(values);
       },
       [&](ResvMessage& resv) -> std::size_t {
         if (hops.find_by_in_link(resv.lsp, link_, resv.label) == nullptr) {
@@ -114,11 +108,9 @@ std::size_t LinkOutbox::fill_batch(HopTable& hops, EvidenceTable& evidence, Time
         if (bound == nullptr || bound->link != link_ || !bound->queued_repair) {
           return 0;
         }
-        wire::RepairResv& encoded = *batch.add_repair_resvs();
-        encode_repair_resv(*hop, *std::exchange(bound->queued_repair, std::nullopt), encoded);
-        encoded.set_age_ms(evidence.start_listing(queued.label, link_, now));
-        encode_age_limit(evidence.get_limit(queued.label), encoded);
-        return encoded.ByteSizeLong();
+        return repairs.add_repair_resv(*hop, *std::exchange(bound->queued_repair, std::nullopt),
+                                       evidence.start_listing(queued.label, link_, now),
+                                       evidence.get_limit(queued.label));
       },
       [&](QueuedPath queued) -> std::size_t {
         Hop* hop = hops.find_by_out_link(queued.lsp, link_);
@@ -137,17 +129,17 @@ std::size_t LinkOutbox::fill_batch(HopTable& hops, EvidenceTable& evidence, Time
       [&](const VictimListMessage& list) -> std::size_t {
         return hops.find(list.lsp) == nullptr ? 0 : encode_and_measure(list, batch.add_victim_lists());
       },
-      [&](const SpliceMessage& splice) { return encode_and_measure(splice, batch.add_splices()); },
+      [&](const SpliceMessage& splice) { return repairs.add_message(splice); },
       [&](const RepairErrMessage& error) { return encode_and_measure(error, batch.add_repair_errors()); },
       [&](const PathErrMessage& error) { return encode_and_measure(error, batch.add_path_errors()); },
-      [&](const RouteUpdateMessage& update) { return encode_and_measure(update, batch.add_route_updates()); },
+      [&](const RouteUpdateMessage& update) { return repairs.add_message(update); },
       [&](const LimitUpdateMessage& update) { return encode_and_measure(update, batch.add_limit_updates()); },
       [&](const NoticeMessage& notice) { return encode_and_measure(notice, batch.add_notices()); },
       [&](const ProbeMessage& probe) { return encode_and_measure(probe, batch.add_probes()); }};
   std::apply([&](auto&... queues) { ((queues.empty() ? void() : filler.drain(queues, encode)), ...); },
              queues_);
   is_empty_ = std::apply([](const auto&... queues) { return (queues.empty() && ...); }, queues_);
-  is_urgent_ &= !empty();
+  due_time_ = empty() ? kNever : due_time_;
   return filler.get_message_count();
 }
 

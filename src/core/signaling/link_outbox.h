@@ -21,6 +21,7 @@ struct QueuedPath {
 
 struct QueuedRepairResv {
   Label label = 0;
+  TimePoint due_time = TimePoint::min();
 };
 
 class LinkOutbox {
@@ -32,7 +33,7 @@ class LinkOutbox {
 
   template <typename Message>
   void add(Message message) {
-    is_urgent_ |= is_urgent_message(message);
+    due_time_ = std::min(due_time_, get_message_due_time(message));
     is_empty_ = false;
     auto& queue = std::get<std::vector<Message>>(queues_);
     if (queue.empty()) {
@@ -42,9 +43,9 @@ class LinkOutbox {
   }
 
   [[nodiscard]] bool empty() const { return is_empty_; }
-  // Whether a message has been added, since the outbox was last empty, that a repair, a restoration, a
-  // preemption or the evidence may wait for. The other messages may wait for a frame.
-  [[nodiscard]] bool is_urgent() const { return is_urgent_; }
+  // The earliest time at which a message is due that was added since the outbox was last empty. It is kNever
+  // unless a repair, a restoration, a preemption or the evidence may wait for one.
+  [[nodiscard]] TimePoint get_due_time() const { return due_time_; }
 
   // Moves messages into `batch`, releases first, until they reach `max_bytes`. Returns their number.
   std::size_t fill_batch(HopTable& hops, EvidenceTable& evidence, TimePoint now, wire::SignalingBatch& batch,
@@ -62,12 +63,16 @@ class LinkOutbox {
   };
 
   template <typename Message>
-  static bool is_urgent_message(const Message& message) {
-    if constexpr (std::is_same_v<Message, QueuedPath> || std::is_same_v<Message, ResvMessage>) {
-      return message.is_restoration;
+  static TimePoint get_message_due_time(const Message& message) {
+    if constexpr (std::is_same_v<Message, QueuedRepairResv>) {
+      return message.due_time;
+    } else if constexpr (std::is_same_v<Message, QueuedPath> || std::is_same_v<Message, ResvMessage>) {
+      return message.is_restoration ? TimePoint::min() : kNever;
     } else {
-      return !std::is_same_v<Message, RouteUpdateMessage> && !std::is_same_v<Message, ProbeMessage> &&
-             !std::is_same_v<Message, VictimListMessage>;
+      return std::is_same_v<Message, RouteUpdateMessage> || std::is_same_v<Message, ProbeMessage> ||
+                     std::is_same_v<Message, VictimListMessage>
+                 ? kNever
+                 : TimePoint::min();
     }
   }
 
@@ -77,10 +82,11 @@ class LinkOutbox {
 
   LinkId link_;
   bool is_empty_ = true;
-  bool is_urgent_ = false;
+  TimePoint due_time_ = kNever;
   // In the order in which they fill a batch.
-  Queues<PathTearMessage, SpliceMessage, RepairErrMessage, PathErrMessage, ResvMessage, QueuedRepairResv,
-         RouteUpdateMessage, LimitUpdateMessage, QueuedPath, NoticeMessage, ProbeMessage, VictimListMessage>
+  Queues<PathTearMessage, SegmentTearMessage, SpliceMessage, RepairErrMessage, PathErrMessage, ResvMessage,
+         QueuedRepairResv, RouteUpdateMessage, LimitUpdateMessage, QueuedPath, NoticeMessage, ProbeMessage,
+         VictimListMessage>
       queues_;
   ClaimListProgress claim_list_;
 };

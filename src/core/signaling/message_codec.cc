@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 
 namespace pomona {
 namespace {
@@ -61,17 +62,19 @@ bool has_bounded_lists(const wire::PathConstraints& constraints) {
       kMaxConstraintListSize);
 }
 
-bool is_valid_path(const wire::Path& path, LinkId link) {
+bool has_valid_attributes(const wire::Path& path) {
   return is_valid_name(path.head_end()) && is_valid_name(path.tunnel_name()) && path.bandwidth_mbps() > 0 &&
          path.bandwidth_mbps() <= kMaxMbps && path.priority() <= kLowestPriority &&
-
-         path.explicit_route_size() <= kMaxRouteSize &&
-         std::cmp_less(path.hop_index(), path.explicit_route_size()) &&
-         LinkId{path.explicit_route(static_cast<int>(path.hop_index()))} == link &&
          path.detour_budget() <= kMaxDetourCount && path.detour_count() <= kMaxDetourCount &&
          has_bounded_lists(path.constraints()) && path.known_drained_links_size() <= kMaxRouteSize &&
          path.known_drained_routers_size() <= kMaxRouteSize &&
          std::cmp_less_equal(path.victims_size(), kMaxVictimCount);
+}
+
+bool is_valid_path(const wire::Path& path, LinkId link) {
+  return has_valid_attributes(path) && path.explicit_route_size() <= kMaxRouteSize &&
+         std::cmp_less(path.hop_index(), path.explicit_route_size()) &&
+         LinkId{path.explicit_route(static_cast<int>(path.hop_index()))} == link;
 }
 
 template <typename Reply>
@@ -115,27 +118,41 @@ bool is_valid_path_error(const wire::PathErr& error) {
   return has_valid_feedback(error) && has_valid_full_links(error);
 }
 
+bool is_valid_route(const google::protobuf::RepeatedField<std::uint32_t>& indexes,
+                    const wire::SignalingBatch& batch) {
+  return indexes.size() <= kMaxRouteSize && std::ranges::all_of(indexes, [&](std::uint32_t index) {
+           return std::cmp_less(index, batch.links_size());
+         });
+}
+
+// Requires a valid route.
+bool has_link_at(const google::protobuf::RepeatedField<std::uint32_t>& indexes, std::uint32_t hop_index,
+                 const wire::SignalingBatch& batch, LinkId link) {
+  return std::cmp_less(hop_index, indexes.size()) &&
+         LinkId{batch.links(static_cast<int>(indexes[static_cast<int>(hop_index)]))} == link;
+}
+
 template <typename Repair>
-bool has_valid_context(const Repair& repair, int route_size) {
-  return std::cmp_less_equal(repair.shared_count(), route_size) && !repair.old_links().empty() &&
+bool has_valid_context(const Repair& repair, const wire::SignalingBatch& batch) {
+  return std::cmp_less_equal(repair.shared_count(), repair.route_size()) && !repair.old_links().empty() &&
+         is_valid_route(repair.old_links(), batch) &&
          static_cast<int>(repair.shared_count()) + repair.old_links_size() <= kMaxRouteSize;
 }
 
-bool is_valid_splice(const wire::Splice& splice) {
-  return splice.route_size() <= kMaxRouteSize && splice.merge_index() > 0 &&
-         std::cmp_less_equal(splice.merge_index(), splice.route_size()) &&
-         has_valid_context(splice, splice.route_size());
+bool is_valid_splice(const wire::SignalingBatch& batch, const wire::Splice& splice) {
+  return is_valid_route(splice.route(), batch) && splice.merge_index() > 0 &&
+         std::cmp_less_equal(splice.merge_index(), splice.route_size()) && has_valid_context(splice, batch);
 }
 
-bool is_valid_repair_resv(const wire::RepairResv& resv, LinkId link) {
-  return resv.has_path()
-             ? is_valid_path(resv.path(), link) && has_valid_context(resv, resv.path().explicit_route_size())
-             : resv.downstream_route_size() <= kMaxRouteSize;
+bool is_valid_repair_resv(const wire::SignalingBatch& batch, LinkId link, const wire::RepairResv& resv) {
+  return is_valid_route(resv.route(), batch) &&
+         (!resv.has_path() || (has_valid_attributes(resv.path()) && has_valid_context(resv, batch) &&
+                               has_link_at(resv.route(), resv.path().hop_index(), batch, link)));
 }
 
-bool is_valid_route_update(const wire::RouteUpdate& update, LinkId link) {
-  return !update.upstream_route().empty() && update.upstream_route_size() <= kMaxRouteSize &&
-         LinkId{*update.upstream_route().rbegin()} == link;
+bool is_valid_route_update(const wire::SignalingBatch& batch, LinkId link, const wire::RouteUpdate& update) {
+  return is_valid_route(update.upstream_route(), batch) &&
+         has_link_at(update.upstream_route(), update.upstream_route_size() - 1, batch, link);
 }
 
 bool is_valid_notice(const wire::Notice& notice) {
@@ -158,15 +175,15 @@ std::optional<std::string> find_batch_error(const wire::SignalingBatch& batch, L
            std::pair{"Resv", std::ranges::all_of(batch.resvs(), is_valid_resv)},
            std::pair{"VictimList", std::ranges::all_of(batch.victim_lists(), is_valid_victim_list)},
            std::pair{"Path", std::ranges::all_of(batch.paths(), is_valid_on_link)},
-           std::pair{"Splice", std::ranges::all_of(batch.splices(), is_valid_splice)},
-           std::pair{"RepairResv", std::ranges::all_of(batch.repair_resvs(),
-                                                       [link](const auto& resv) {
-                                                         return is_valid_repair_resv(resv, link);
-                                                       })},
-           std::pair{"RouteUpdate", std::ranges::all_of(batch.route_updates(),
-                                                        [link](const auto& update) {
-                                                          return is_valid_route_update(update, link);
-                                                        })},
+           std::pair{"SegmentTear", batch.segment_tears_size() % 4 == 0},
+           std::pair{"Splice", std::ranges::all_of(batch.splices(),
+                                                   std::bind_front(is_valid_splice, std::cref(batch)))},
+           std::pair{"RepairResv",
+                     std::ranges::all_of(batch.repair_resvs(),
+                                         std::bind_front(is_valid_repair_resv, std::cref(batch), link))},
+           std::pair{"RouteUpdate",
+                     std::ranges::all_of(batch.route_updates(),
+                                         std::bind_front(is_valid_route_update, std::cref(batch), link))},
            std::pair{"Notice", std::ranges::all_of(batch.notices(), is_valid_notice)},
            std::pair{"Probe", std::ranges::all_of(batch.probes(), is_valid_probe)},
        }) {
@@ -204,15 +221,13 @@ std::shared_ptr<const ResolvedConstraints> decode_constraints(const wire::PathCo
   return constraints;
 }
 
-void encode_message(const PathMessage& message, wire::Path& encoded) {
+void encode_path_attributes(const PathMessage& message, wire::Path& encoded) {
   encoded.set_head_end(message.name.head_end);
   encoded.set_tunnel_name(message.name.name);
-  encoded.set_lsp_id(message.lsp.lsp_id);
   encoded.set_tail_end(to_integer(message.tail_end));
   encoded.set_bandwidth_mbps(static_cast<std::uint32_t>(message.bandwidth_mbps));
   encoded.set_priority(message.priority);
   encoded.set_admission(static_cast<wire::Admission>(message.admission));
-  encode_ids(message.explicit_route, *encoded.mutable_explicit_route());
   encoded.set_hop_index(message.hop_index);
   encoded.set_detour_budget(message.detour_budget);
   encoded.set_detour_count(message.detour_count);
@@ -231,6 +246,12 @@ void encode_message(const PathMessage& message, wire::Path& encoded) {
   if (message.constraints) {
     encode_constraints(*message.constraints, *encoded.mutable_constraints());
   }
+}
+
+void encode_message(const PathMessage& message, wire::Path& encoded) {
+  encode_path_attributes(message, encoded);
+  encoded.set_lsp_id(message.lsp.lsp_id);
+  encode_ids(message.explicit_route, *encoded.mutable_explicit_route());
 }
 
 PathMessage decode_message(const wire::Path& encoded) {
@@ -313,29 +334,6 @@ PathErrMessage decode_message(const wire::PathErr& encoded) {
           .full_links = decode_full_links(encoded)};
 }
 
-void encode_message(const SpliceMessage& message, wire::Splice& encoded) {
-  encode_lsp(message.lsp, encoded);
-  encoded.set_label(message.label);
-  encode_ids(message.route, *encoded.mutable_route());
-  encoded.set_merge_index(message.merge_index);
-  encode_age_limit(message.age_limit, encoded);
-  encoded.set_is_planned(message.is_planned);
-  encoded.set_needs_search(message.needs_search);
-  encode_repair_context(message.context, message.route, encoded);
-}
-
-SpliceMessage decode_message(const wire::Splice& encoded) {
-  SpliceMessage message{.lsp = decode_lsp(encoded),
-                        .label = encoded.label(),
-                        .route = decode_ids<Route>(encoded.route()),
-                        .merge_index = encoded.merge_index(),
-                        .age_limit = decode_age_limit(encoded),
-                        .is_planned = encoded.is_planned(),
-                        .needs_search = encoded.needs_search()};
-  message.context = decode_repair_context(encoded, message.route);
-  return message;
-}
-
 void encode_message(const RepairErrMessage& message, wire::RepairErr& encoded) {
   encode_lsp(message.lsp, encoded);
   encoded.set_label(message.label);
@@ -348,20 +346,6 @@ RepairErrMessage decode_message(const wire::RepairErr& encoded) {
           .label = encoded.label(),
           .reason = decode_refusal(encoded.reason()),
           .free_mbps = encoded.free_mbps()};
-}
-
-void encode_message(const RouteUpdateMessage& message, wire::RouteUpdate& encoded) {
-  encode_lsp(message.lsp, encoded);
-  encoded.set_label(message.label);
-  encode_ids(message.upstream_route, *encoded.mutable_upstream_route());
-  encode_age_limit(message.age_limit, encoded);
-}
-
-RouteUpdateMessage decode_message(const wire::RouteUpdate& encoded) {
-  return {.lsp = decode_lsp(encoded),
-          .label = encoded.label(),
-          .upstream_route = decode_ids<Route>(encoded.upstream_route()),
-          .age_limit = decode_age_limit(encoded)};
 }
 
 void encode_message(const LimitUpdateMessage& message, wire::LimitUpdate& encoded) {

@@ -16,13 +16,13 @@ inline constexpr std::size_t kMaxPathVictimCount = kMaxVictimBytes / sizeof(Tunn
 // Returns what is invalid in a batch that arrived on `link`, or nullopt.
 std::optional<std::string> find_batch_error(const wire::SignalingBatch& batch, LinkId link);
 
+// All fields but the LSP ID and the route.
+void encode_path_attributes(const PathMessage& message, wire::Path& encoded);
 void encode_message(const PathMessage& message, wire::Path& encoded);
 void encode_message(const ResvMessage& message, wire::Resv& encoded);
 void encode_message(const VictimListMessage& message, wire::VictimList& encoded);
 void encode_message(const PathErrMessage& message, wire::PathErr& encoded);
-void encode_message(const SpliceMessage& message, wire::Splice& encoded);
 void encode_message(const RepairErrMessage& message, wire::RepairErr& encoded);
-void encode_message(const RouteUpdateMessage& message, wire::RouteUpdate& encoded);
 void encode_message(const LimitUpdateMessage& message, wire::LimitUpdate& encoded);
 void encode_message(const NoticeMessage& message, wire::Notice& encoded);
 void encode_message(const ProbeMessage& message, wire::Probe& encoded);
@@ -32,9 +32,7 @@ PathMessage decode_message(const wire::Path& encoded);
 ResvMessage decode_message(const wire::Resv& encoded);
 VictimListMessage decode_message(const wire::VictimList& encoded);
 PathErrMessage decode_message(const wire::PathErr& encoded);
-SpliceMessage decode_message(const wire::Splice& encoded);
 RepairErrMessage decode_message(const wire::RepairErr& encoded);
-RouteUpdateMessage decode_message(const wire::RouteUpdate& encoded);
 LimitUpdateMessage decode_message(const wire::LimitUpdate& encoded);
 NoticeMessage decode_message(const wire::Notice& encoded);
 ProbeMessage decode_message(const wire::Probe& encoded);
@@ -83,30 +81,6 @@ Ids decode_ids(const google::protobuf::RepeatedField<std::uint64_t>& encoded) {
     ids.push_back(typename Ids::value_type{value});
   }
   return ids;
-}
-
-// `route` is the repaired route that the same message carries.
-template <typename Encoded>
-void encode_repair_context(const RepairContext& context, const Route& route, Encoded& encoded) {
-  const Route& old_route = context.old_route;
-  const auto old_link =
-      std::mismatch(old_route.begin(), old_route.end() - 1, route.begin(), route.end()).first;
-  encoded.set_shared_count(static_cast<std::uint32_t>(old_link - old_route.begin()));
-  encode_ids(std::span(old_link, old_route.end()), *encoded.mutable_old_links());
-  encoded.set_earlier_lost_link(to_integer(context.earlier_lost_link));
-  encoded.set_search_count(context.search_count);
-}
-
-template <typename Encoded>
-RepairContext decode_repair_context(const Encoded& encoded, const Route& route) {
-  RepairContext context{.earlier_lost_link = LinkId{encoded.earlier_lost_link()},
-                        .search_count = encoded.search_count()};
-  context.old_route.reserve(encoded.shared_count() + encoded.old_links().size());
-  context.old_route.assign(route.begin(), route.begin() + encoded.shared_count());
-  for (const std::uint64_t id : encoded.old_links()) {
-    context.old_route.push_back(LinkId{id});
-  }
-  return context;
 }
 
 template <typename Encoded>

@@ -96,6 +96,12 @@ struct PathTearMessage {
   Label label = 0;
 };
 
+struct SegmentTearMessage {
+  LspId lsp;
+  Label label = 0;
+  LinkId lost_link{};
+};
+
 // What a router needs to search another bypass for a repair. Splices and RepairResvs carry it.
 struct RepairContext {
   Route old_route;                     // Up to and including the link that has failed.
@@ -103,14 +109,21 @@ struct RepairContext {
   std::uint32_t search_count = 0;
 };
 
+// The time that a repair takes at each router while the cores are busy.
+inline constexpr Duration kRepairHopTime = std::chrono::milliseconds(1);
+// Bounds the slack of a repair, which leaves half of the 50 ms that carriers ask for.
+inline constexpr Duration kMaxRepairSlack = std::chrono::milliseconds(25);
+
 struct SpliceMessage {
   LspId lsp;
   Label label = 0;
+  RouterId head_end{};
   Route route;
   std::uint32_t merge_index = 0;
   AgeLimit age_limit;
   bool is_planned = false;
   bool needs_search = false;
+  TimePoint due_time = TimePoint::min();  // Until then, this router may hold the repair.
   RepairContext context;
 };
 

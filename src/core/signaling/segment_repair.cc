@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/signaling/message_codec.h"
+#include "core/signaling/repair_codec.h"
 
 namespace pomona {
 namespace {
@@ -27,11 +28,9 @@ std::optional<std::uint32_t> find_lost_index(const Hop& hop, std::span<const Lin
                              : std::optional<std::uint32_t>(hop.path.hop_index + (link - route.begin()));
 }
 
-// A bypass that joins such a hop closes no loop.
-bool lies_before_failure(const Hop& hop, const wire::RepairResv& resv) {
-  return find_lost_index(hop,
-                         std::array{LinkId{*resv.old_links().rbegin()}, LinkId{resv.earlier_lost_link()}})
-      .has_value();
+void replace_route_from(Hop& hop, std::size_t index, std::span<const LinkId> links) {
+  hop.path.explicit_route.resize(index);
+  hop.path.explicit_route.insert(hop.path.explicit_route.end(), links.begin(), links.end());
 }
 
 void replace_upstream_route(Hop& hop, Route route) {
@@ -48,6 +47,16 @@ std::unique_ptr<RepairContext> take_context(Hop& hop) {
 }
 
 }  // namespace
+
+RepairContext make_repair_context(const Hop& hop) {
+  const auto& detached = *hop.find_state<upstream::Detached>();
+  if (detached.lost_link == kNoLink) {
+    return *detached.context;
+  }
+  const auto route = hop.get_upstream_route();
+  return {.old_route = {route.begin(), route.end()},
+          .earlier_lost_link = detached.context ? detached.context->old_route.back() : kNoLink};
+}
 
 SegmentRepair::SegmentRepair(Context& context, const RouterSettings& settings, const Ledger& ledger,
                              HopTable& hops, EvidenceTable& evidence, HopLifecycle& lifecycle,
@@ -66,6 +75,7 @@ bool SegmentRepair::is_repairable(const Hop& hop) const {
 
 void SegmentRepair::handle_adjacency_down(LinkId link) {
   const TimePoint now = context_.now.monotonic;
+  std::erase_if(held_tears_, [link](const auto& entry) { return entry.first == link; });
   for (const Label label : hops_.list_labels(link)) {
     Hop& hop = *hops_.find_by_label(label);
     if (hop.get_out_link() != link) {
@@ -100,6 +110,12 @@ void SegmentRepair::record_progress(const Hop& hop) {
   }
 }
 
+void SegmentRepair::record_path_error(const Hop& hop) {
+  if (hop.has_state<upstream::Detached>()) {
+    ended_repairs_.push_back({hop.path.lsp, hop.path.head_end, make_repair_context(hop)});
+  }
+}
+
 bool SegmentRepair::handle_abandoned_lsp(LspId lsp, std::span<const LinkId> lost_links,
                                          PlannedRoute planned_route) {
   Hop* hop = hops_.find(lsp);
@@ -111,6 +127,9 @@ bool SegmentRepair::handle_abandoned_lsp(LspId lsp, std::span<const LinkId> lost
     return true;
   }
   const bool is_broken = hop->has_state<downstream::Broken>();
+  // A hop that another failure has broken may belong to an old segment, whose PathErr ends at its branch
+  // point.
+  const bool reaches_head_end = !is_broken || hop->get_downstream_route().front() == lost_links.front();
   PathErrMessage error{.lsp = lsp,
                        .hop_index = is_broken ? hop->path.hop_index : *lost_index,
                        .recorded_route = hop->path.explicit_route,
@@ -126,12 +145,30 @@ bool SegmentRepair::handle_abandoned_lsp(LspId lsp, std::span<const LinkId> lost
   record_progress(*hop);
   lifecycle_.send_downstream(*hop, PathTearMessage{lsp});
   lifecycle_.forward_error(*hop, std::move(error));
-  return true;
+  return reaches_head_end;
+}
+
+void SegmentRepair::handle_releases(const wire::SignalingBatch& batch, LinkId link, TimePoint arrival_time) {
+  const auto& tears = batch.segment_tears();
+  for (int index = 0; index < tears.size(); index += 4) {
+    handle_message(SegmentTearMessage{{TunnelId{tears[index]}, tears[index + 1]},
+                                      static_cast<Label>(tears[index + 2]),
+                                      LinkId{tears[index + 3]}},
+                   link);
+  }
+  for (const wire::Splice& splice : batch.splices()) {
+    handle_message(decode_message(splice, batch, arrival_time), link);
+  }
+  for (const wire::RepairErr& error : batch.repair_errors()) {
+    handle_message(decode_message(error), link);
+  }
 }
 
 void SegmentRepair::handle_message(SpliceMessage splice, LinkId link) {
   if (Hop* hop = hops_.find_by_in_link(splice.lsp, link, splice.label)) {
     splice_hop(*hop, std::move(splice));
+  } else if (hops_.find(splice.lsp) == nullptr) {
+    ended_repairs_.push_back({splice.lsp, splice.head_end, std::move(splice.context)});
   }
 }
 
@@ -144,6 +181,7 @@ void SegmentRepair::splice_hop(Hop& hop, SpliceMessage splice) {
   if (!hop.has_state<downstream::Bound, downstream::TailEnd>()) {
     abandon_hop(hop);
   } else if (has_kept_route && route.size() > kept_route.size()) {
+    splice.head_end = hop.path.head_end;
     lifecycle_.send_downstream(hop, std::move(splice));
     lifecycle_.release_hop(hop);
   } else if (has_kept_route && !splice.needs_search) {
@@ -182,7 +220,7 @@ void SegmentRepair::merge_hop(Hop& hop, SpliceMessage splice) {
       lifecycle_.send_limit_update(hop);
     }
   }
-  queue_repair_resv(hop, {splice.is_planned, /*extends_bypass=*/true});
+  queue_repair_resv(hop, {splice.is_planned, /*extends_bypass=*/true, splice.due_time});
   // The failure may have lost the notice.
   if (hop.open_notice && std::ranges::count(hop.get_downstream_route(), hop.open_notice->link) > 0) {
     lifecycle_.send_upstream(hop, *hop.open_notice);
@@ -212,34 +250,44 @@ void SegmentRepair::handle_message(const RepairErrMessage& error, LinkId link) {
     abandon_hop(*hop);
   } else if (error.reason == ReasonCode::kInsufficientBandwidth) {
     detach_hop(*hop, {DetachCause::kBypassBlocked, kNoLink, take_context(*hop)}, {link, error.free_mbps});
+  } else if (error.reason == ReasonCode::kLinkDown) {
+    detach_hop(*hop, {DetachCause::kBypassBlocked, kNoLink, take_context(*hop)});
   } else {
     detach_hop(*hop, {DetachCause::kPrefixLost, kNoLink, take_context(*hop)});
   }
 }
 
 // The route of a RepairResv is only a guess upstream of its sender. It joins the first hop that it meets.
-void SegmentRepair::handle_message(const wire::RepairResv& resv, LinkId link) {
-  if (!resv.has_path()) {
-    update_prefix(resv, link);
-    return;
+void SegmentRepair::handle_routes(const wire::SignalingBatch& batch, LinkId link, TimePoint arrival_time) {
+  for (const wire::RepairResv& encoded : batch.repair_resvs()) {
+    const RepairResvMessage resv = decode_message(encoded, batch, arrival_time);
+    if (!encoded.has_path()) {
+      update_prefix(resv, link);
+      continue;
+    }
+    evidence_.unbind_label(link, encoded.label());
+    Hop* hop = hops_.find(resv.lsp);
+    hop != nullptr ? join_bypass(*hop, resv, link) : extend_bypass(resv, batch, link);
   }
-  evidence_.unbind_label(link, resv.label());
-  Hop* hop = hops_.find(decode_lsp(resv));
-  hop != nullptr ? join_bypass(*hop, resv, link) : extend_bypass(resv, link);
+  for (const wire::RouteUpdate& update : batch.route_updates()) {
+    handle_message(decode_message(update, batch), link);
+  }
 }
 
-void SegmentRepair::extend_bypass(const wire::RepairResv& resv, LinkId link) {
-  PathMessage path = decode_message(resv.path());
-  path.lsp.lsp_id = resv.lsp_id();
+void SegmentRepair::extend_bypass(const RepairResvMessage& resv, const wire::SignalingBatch& batch,
+                                  LinkId link) {
+  PathMessage path = decode_message(resv.fields.path());
+  path.lsp.lsp_id = resv.lsp.lsp_id;
+  path.explicit_route.assign(resv.route.begin(), resv.route.end());
   --path.hop_index;
-  if (path.lsp != decode_lsp(resv) || path.hop_index == 0 || hops_.is_full()) {
-    refuse_repair(resv, link, ReasonCode::kUnreachable);
+  if (path.lsp != resv.lsp || path.hop_index == 0 || hops_.is_full()) {
+    refuse_repair(resv.fields, link, ReasonCode::kUnreachable);
     return;
   }
-  if (!admit_repair(path, resv, link)) {
+  if (!admit_repair(path, resv.fields, link)) {
     return;
   }
-  auto context = std::make_unique<RepairContext>(decode_repair_context(resv, path.explicit_route));
+  auto context = std::make_unique<RepairContext>(decode_repair_context(resv, batch));
   const LinkId in_link = path.explicit_route[path.hop_index - 1];
   const std::optional<LinkSample> full_link =
       check_incoming_link(in_link, path.bandwidth_mbps, path.priority);
@@ -250,49 +298,79 @@ void SegmentRepair::extend_bypass(const wire::RepairResv& resv, LinkId link) {
     upstream = upstream::Merging{{in_link}, std::move(context)};
   }
   Hop& hop = hops_.insert(std::move(path), std::move(upstream), downstream::Bound{{link}});
-  accept_repair(hop, resv, link, /*needs_route_update=*/false);
+  accept_repair(hop, resv.fields, link, /*needs_route_update=*/false);
   if (full_link) {
     detached_hops_.push_back({hop.in_label, hop.path.lsp, *full_link});
   }
-  queue_repair_resv(hop, {resv.is_planned(), /*extends_bypass=*/true});
+  queue_repair_resv(hop, {resv.fields.is_planned(), /*extends_bypass=*/true, resv.due_time});
 }
 
-void SegmentRepair::join_bypass(Hop& hop, const wire::RepairResv& resv, LinkId link) {
-  const auto& route = resv.path().explicit_route();
-  const auto links = std::span(route.data(), route.size()).subspan(resv.path().hop_index());
-  if (!hop.has_state<downstream::Bound, downstream::Broken>() || hop.get_out_link() == link ||
-      !lies_before_failure(hop, resv) || hop.path.hop_index + links.size() > kMaxHopCount) {
-    refuse_repair(resv, link, ReasonCode::kUnreachable);
-  } else if (admit_repair(hop.path, resv, link)) {
+void SegmentRepair::join_bypass(Hop& hop, const RepairResvMessage& resv, LinkId link) {
+  const auto links = std::span(resv.route).subspan(resv.fields.path().hop_index());
+  // A bypass that joins a hop before the failure closes no loop.
+  const std::optional<std::uint32_t> lost_index = find_lost_index(hop, resv.lost_links);
+  if (!hop.has_state<downstream::Bound, downstream::Broken>() || hop.get_out_link() == link || !lost_index ||
+      hop.path.hop_index + links.size() > kMaxHopCount) {
+    refuse_repair(resv.fields, link, ReasonCode::kUnreachable);
+  } else if (admit_repair(hop.path, resv.fields, link)) {
     record_progress(hop);
-    lifecycle_.send_downstream(hop, PathTearMessage{hop.path.lsp});
-    lifecycle_.release_out_link(hop);
-    hop.path.explicit_route.resize(hop.path.hop_index);
-    for (const std::uint64_t id : links) {
-      hop.path.explicit_route.push_back(LinkId{id});
-    }
-    accept_repair(hop, resv, link, /*needs_route_update=*/true);
+    release_old_segment(hop, hop.path.explicit_route[*lost_index], resv.fields.is_planned());
+    replace_route_from(hop, hop.path.hop_index, links);
+    accept_repair(hop, resv.fields, link, /*needs_route_update=*/true);
     start_timer(hop, context_.now.monotonic + context_.overload.get_path_timeout(0, {}));
-    queue_repair_resv(hop, {resv.is_planned()});
+    queue_repair_resv(hop, {.is_planned = resv.fields.is_planned(), .due_time = resv.due_time});
   }
 }
 
-void SegmentRepair::update_prefix(const wire::RepairResv& resv, LinkId link) {
-  Hop* hop = hops_.find_by_out_link(decode_lsp(resv), link);
-  if (hop == nullptr || hop->get_out_label() != resv.label()) {
+// No planned bypass counts on a release, so those tears wait until the repairs have probably ended.
+void SegmentRepair::release_old_segment(const Hop& hop, LinkId lost_link, bool is_planned) {
+  const SegmentTearMessage tear{hop.path.lsp, hop.get_out_label(), lost_link};
+  const TimePoint time = context_.overload.get_withdrawal_time();
+  if (is_planned && hop.get_out_link() != kNoLink && context_.now.monotonic < time) {
+    held_tears_.emplace_back(hop.get_out_link(), tear);
+    tear_time_ = std::min(tear_time_, time);
+  } else {
+    lifecycle_.send_downstream(hop, tear);
+  }
+  lifecycle_.release_out_link(hop);
+}
+
+void SegmentRepair::send_held_tears() {
+  for (const auto& [link, tear] : std::exchange(held_tears_, {})) {
+    lifecycle_.get_outbox(link).add(tear);
+  }
+  tear_time_ = kNever;
+}
+
+void SegmentRepair::handle_message(SegmentTearMessage tear, LinkId link) {
+  Hop* hop = hops_.find_by_in_link(tear.lsp, link, tear.label);
+  if (hop == nullptr) {
     return;
   }
-  if (!hop->is_established() || hop->path.hop_index + 1 + resv.downstream_route_size() > kMaxHopCount) {
+  record_progress(*hop);
+  // The repair of another failure has joined the old segment. It must go on to the present route.
+  if (const auto* bound = hop->find_state<downstream::Bound>();
+      bound != nullptr && bound->needs_route_update && !find_lost_index(*hop, {&tear.lost_link, 1})) {
+    lifecycle_.send_downstream(*hop, RepairErrMessage{.lsp = tear.lsp, .reason = ReasonCode::kLinkDown});
+  } else {
+    lifecycle_.send_downstream(*hop, tear);
+  }
+  lifecycle_.release_hop(*hop);
+}
+
+void SegmentRepair::update_prefix(const RepairResvMessage& resv, LinkId link) {
+  Hop* hop = hops_.find_by_out_link(resv.lsp, link);
+  if (hop == nullptr || hop->get_out_label() != resv.fields.label()) {
+    return;
+  }
+  if (!hop->is_established() || hop->path.hop_index + 1 + resv.route.size() > kMaxHopCount) {
     lifecycle_.send_downstream(*hop, PathTearMessage{hop->path.lsp});
     lifecycle_.fail_hop(*hop);
     return;
   }
-  hop->path.explicit_route.resize(hop->path.hop_index + 1);
-  for (const std::uint64_t id : resv.downstream_route()) {
-    hop->path.explicit_route.push_back(LinkId{id});
-  }
-  accept_repair(*hop, resv, link, hop->find_state<downstream::Bound>()->needs_route_update);
-  queue_repair_resv(*hop, {resv.is_planned()});
+  replace_route_from(*hop, hop->path.hop_index + 1, resv.route);
+  accept_repair(*hop, resv.fields, link, hop->find_state<downstream::Bound>()->needs_route_update);
+  queue_repair_resv(*hop, {.is_planned = resv.fields.is_planned(), .due_time = resv.due_time});
 }
 
 // A repair never preempts.
@@ -342,7 +420,7 @@ void SegmentRepair::queue_repair_resv(Hop& hop, const QueuedRepair& repair) {
     }
   } else if (auto* bound = hop.find_state<upstream::Bound>(); bound != nullptr && !bound->queued_repair) {
     bound->queued_repair = repair;
-    lifecycle_.get_outbox(bound->link).add(QueuedRepairResv{hop.in_label});
+    lifecycle_.get_outbox(bound->link).add(QueuedRepairResv{hop.in_label, repair.due_time});
   }
 }
 
@@ -392,6 +470,9 @@ void SegmentRepair::start_timer(const Hop& hop, TimePoint time) {
 }
 
 void SegmentRepair::run_due_work() {
+  if (tear_time_ <= context_.now.monotonic) {
+    send_held_tears();
+  }
   while (!timers_.empty() && timers_.begin()->first <= context_.now.monotonic) {
     if (Hop* hop = hops_.find_by_label(timers_.extract(timers_.begin()).value().second)) {
       expire_timeouts(*hop);
@@ -439,10 +520,11 @@ Duration SegmentRepair::compute_repair_timeout(const Hop& hop) const {
 }
 
 TimePoint SegmentRepair::get_next_deadline() const {
-  if (!detached_hops_.empty() || lifecycle_.has_lost_reservations()) {
+  if (!detached_hops_.empty() || !ended_repairs_.empty() || lifecycle_.has_lost_reservations()) {
     return context_.now.monotonic;
   }
-  return timers_.empty() ? kNever : std::max(timers_.begin()->first, context_.now.monotonic);
+  return std::max(std::min(timers_.empty() ? kNever : timers_.begin()->first, tear_time_),
+                  context_.now.monotonic);
 }
 
 void SegmentRepair::fill_status(StatusView& status) const {

@@ -14,6 +14,8 @@
 
 namespace pomona {
 
+struct RepairResvMessage;
+
 // A limit that is too high by less than this is not worth a LimitUpdate.
 inline constexpr Duration kAgeLimitTolerance = kMaxWakeupDelay / 2;
 
@@ -24,6 +26,16 @@ struct DetachedHop {
   LinkSample full_link;  // For DetachCause::kBypassBlocked: the incoming link that has no room.
 };
 
+// An LSP has ended downstream of a failure, before which a router still waits for its repair.
+struct EndedRepair {
+  LspId lsp;
+  RouterId head_end{};
+  RepairContext context;
+};
+
+// Returns what the repair of the Detached `hop` starts from.
+RepairContext make_repair_context(const Hop& hop);
+
 // After each call that can release a hop, Signaling::resume_waiting_hops passes the bandwidth on.
 class SegmentRepair {
  public:
@@ -32,14 +44,16 @@ class SegmentRepair {
 
   // Keeps each hop of `link` for a repair, or ends it.
   void handle_adjacency_down(LinkId link);
-  void handle_message(SpliceMessage splice, LinkId link);
-  void handle_message(const wire::RepairResv& resv, LinkId link);
-  void handle_message(const RepairErrMessage& error, LinkId link);
-  void handle_message(RouteUpdateMessage update, LinkId link);
+  // These handle the SegmentTears, Splices and RepairErrs of `batch`, and its RepairResvs and RouteUpdates.
+  void handle_releases(const wire::SignalingBatch& batch, LinkId link, TimePoint arrival_time);
+  void handle_routes(const wire::SignalingBatch& batch, LinkId link, TimePoint arrival_time);
   // Reports the repairs of own LSPs whose evidence has become recent enough.
   void report_repairs();
 
   [[nodiscard]] std::vector<DetachedHop> take_detached_hops() { return std::exchange(detached_hops_, {}); }
+  [[nodiscard]] std::vector<EndedRepair> take_ended_repairs() { return std::exchange(ended_repairs_, {}); }
+  // A PathErr is about to end `hop`.
+  void record_path_error(const Hop& hop);
   // Returns nullptr unless the hop is still Detached.
   [[nodiscard]] Hop* find_detached_hop(const DetachedHop& detached);
   // Continues the LSP of `hop` along splice.route. The merge point is this router or lies downstream.
@@ -62,6 +76,11 @@ class SegmentRepair {
   void fill_status(StatusView& status) const;
 
  private:
+  void handle_message(SegmentTearMessage tear, LinkId link);
+  void handle_message(SpliceMessage splice, LinkId link);
+  void handle_message(const RepairErrMessage& error, LinkId link);
+  void handle_message(RouteUpdateMessage update, LinkId link);
+
   [[nodiscard]] bool is_repairable(const Hop& hop) const;
   void detach_hop(Hop& hop, upstream::Detached state, LinkSample full_link = {});
   void merge_hop(Hop& hop, SpliceMessage splice);
@@ -69,9 +88,12 @@ class SegmentRepair {
   [[nodiscard]] std::optional<LinkSample> check_incoming_link(LinkId link, Mbps bandwidth_mbps,
                                                               Priority priority) const;
 
-  void extend_bypass(const wire::RepairResv& resv, LinkId link);
-  void join_bypass(Hop& hop, const wire::RepairResv& resv, LinkId link);
-  void update_prefix(const wire::RepairResv& resv, LinkId link);
+  void extend_bypass(const RepairResvMessage& resv, const wire::SignalingBatch& batch, LinkId link);
+  void join_bypass(Hop& hop, const RepairResvMessage& resv, LinkId link);
+  void update_prefix(const RepairResvMessage& resv, LinkId link);
+  // Releases the outgoing link of the branch point `hop`, and tears down the hops from there to `lost_link`.
+  void release_old_segment(const Hop& hop, LinkId lost_link, bool is_planned);
+  void send_held_tears();
   [[nodiscard]] bool admit_repair(const PathMessage& path, const wire::RepairResv& resv, LinkId link);
   void refuse_repair(const wire::RepairResv& resv, LinkId link, ReasonCode reason, Mbps free_mbps = 0);
   // Takes the label and the evidence of `resv`, which has arrived on `link`.
@@ -93,6 +115,9 @@ class SegmentRepair {
   const TransitRouter& transit_router_;
 
   std::vector<DetachedHop> detached_hops_;
+  std::vector<EndedRepair> ended_repairs_;
+  std::vector<std::pair<LinkId, SegmentTearMessage>> held_tears_;
+  TimePoint tear_time_ = kNever;  // When `held_tears_` leave.
   // When to check which hop. The deadlines are in the hops' states, so an outdated timer is harmless.
   absl::btree_set<std::pair<TimePoint, Label>> timers_;
   TimePoint wait_start_;

@@ -58,15 +58,11 @@ void Signaling::handle_adjacency_down(LinkId link) {
   resume_waiting_hops();
 }
 
-void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch) {
+void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch, Duration time_since_arrival) {
+  const TimePoint arrival_time = context_.now.monotonic - time_since_arrival;
   const auto handle_each = [&](const auto& messages) {
     for (const auto& message : messages) {
       handle_message(decode_message(message), link);
-    }
-  };
-  const auto repair_each = [&](const auto& messages) {
-    for (const auto& message : messages) {
-      repair_.handle_message(decode_message(message), link);
     }
   };
   for (int index = 0; index < batch.path_tears_size(); index += 3) {
@@ -76,16 +72,12 @@ void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch) {
       lifecycle_.tear_down_hop(*hop);
     }
   }
-  repair_each(batch.splices());
-  repair_each(batch.repair_errors());
+  repair_.handle_releases(batch, link, arrival_time);
   handle_each(batch.path_errors());
   resume_waiting_hops();
   handle_each(batch.victim_lists());
   handle_each(batch.resvs());
-  for (const wire::RepairResv& resv : batch.repair_resvs()) {
-    repair_.handle_message(resv, link);
-  }
-  repair_each(batch.route_updates());
+  repair_.handle_routes(batch, link, arrival_time);
   handle_each(batch.limit_updates());
   resume_waiting_hops();
   ClaimListBuffer& claim_lists = claim_lists_[link];
@@ -327,6 +319,7 @@ void Signaling::resume_waiting_hops() {
 
 void Signaling::handle_message(PathErrMessage error, LinkId link) {
   if (Hop* hop = hops_.find_by_out_link(error.lsp, link)) {
+    repair_.record_path_error(*hop);
     lifecycle_.forward_error(*hop, std::move(error));
   }
 }

@@ -73,12 +73,12 @@ class Signaling {
   void handle_adjacency_up(LinkId link) { lifecycle_.add_adjacency(link); }
   void handle_adjacency_down(LinkId link);
   // Requires an adjacency on `link`, and a batch that find_batch_error accepted.
-  void handle_batch(LinkId link, const wire::SignalingBatch& batch);
+  void handle_batch(LinkId link, const wire::SignalingBatch& batch, Duration time_since_arrival = {});
 
   [[nodiscard]] bool has_messages_for(LinkId link) const { return lifecycle_.has_messages_for(link); }
-  // Requires an adjacency on `link`. See LinkOutbox::is_urgent.
-  [[nodiscard]] bool has_urgent_messages_for(LinkId link) const {
-    return lifecycle_.get_outbox(link).is_urgent();
+  // Requires an adjacency on `link`. See LinkOutbox::get_due_time.
+  [[nodiscard]] TimePoint get_due_time(LinkId link) const {
+    return lifecycle_.get_outbox(link).get_due_time();
   }
   void fill_batch(LinkId link, wire::SignalingBatch& batch, std::size_t max_bytes);
 

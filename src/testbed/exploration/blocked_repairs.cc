@@ -123,8 +123,11 @@ BlockedRepairsResult explore_blocked_repairs(std::uint64_t seed, const TraceOpti
   Random random(~seed);
   const Topology topology = generate_mesh(random);
   const RouterSettings defaults{.network_id = "mesh", .restoration = {.plans = random.draw_chance(0.6)}};
-  CheckedSimulator network(topology, make_router_settings(topology, defaults),
-                           generate_simulator_options(random), trace);
+  SimulatorOptions options = generate_simulator_options(random);
+  if (options.cpu_model) {
+    options.cpu_model->reports_arrival_times = true;
+  }
+  CheckedSimulator network(topology, make_router_settings(topology, defaults), options, trace);
   const std::uint64_t reroute_count = BlockedRepairs(network, random).run_round();
   return {network.get_violations(), reroute_count};
 }

@@ -280,7 +280,10 @@ void Channel::post_frame(const Connection& connection, std::size_t end_index, st
       router.preview_link_frame(now, *link, *frame);
     }
   };
-  const auto deliver = [this, connection, end_index, frame](Router& router) {
+  const std::optional<CpuModel>& model = environment_.options.cpu_model;
+  const TimePoint arrival_time =
+      model && model->reports_arrival_times ? ends_[end_index].host->read_clocks().monotonic : kNever;
+  const auto deliver = [this, connection, end_index, frame, arrival_time](Router& router) {
     Direction& incoming = (*connection)[1 - end_index];
     incoming.unread_bytes -= frame->size();
     ends_[end_index].host->charge_received_frame(frame->size());
@@ -288,7 +291,7 @@ void Channel::post_frame(const Connection& connection, std::size_t end_index, st
       set_writable(connection, 1 - end_index, true);
     }
     if (ends_[end_index].connection == connection) {
-      std::visit(Overloaded{[&](LinkId link) { router.handle_link_frame(link, *frame); },
+      std::visit(Overloaded{[&](LinkId link) { router.handle_link_frame(link, *frame, arrival_time); },
                             [&](const SessionId& session) { router.handle_session_frame(session, *frame); }},
                  identity_);
     }

@@ -19,6 +19,8 @@ struct CpuModel {
   Cost byte_cost{0.025};  // Of decoding and applying each byte of a received frame.
   Cost work_unit_cost{0.25};
   Cost storage_write_cost{100};
+  // A router learns how long a frame has waited for it, as on a link within one machine.
+  bool reports_arrival_times = false;
 };
 
 // The defaults approximate daemons on one machine with a free core for each. A latency is drawn for each use,

@@ -10,10 +10,12 @@ namespace {
 // The tunnel a/t runs over ab and bd, and has a bypass over c. No repair passes e, f or g.
 class PrecedenceTest : public Scenario {
  protected:
-  void SetUp() override {
+  void SetUp() override { start_routers({}); }
+
+  void start_routers(const SimulatorOptions& options) {
     std::vector<ScenarioLink> links = make_diamond();
     links.insert(links.end(), {{"de"}, {"ef"}, {"fg"}});
-    start_network(links);
+    start_network(links, {}, options);
     add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
     wait_for_convergence();
   }
@@ -65,7 +67,7 @@ TEST_F(PrecedenceTest, FailureOfALinkWithoutTunnelsDelaysNoRequest) {
   EXPECT_EQ(get_outcome(reply->value()), "ok");
 }
 
-TEST_F(PrecedenceTest, SecondFailureDoesNotExtendTheWindow) {
+TEST_F(PrecedenceTest, SecondFailureRenewsTheWindow) {
   add_tunnel("d/busy", spec);
   cut_link("bd");
   run_for(10ms);
@@ -73,8 +75,31 @@ TEST_F(PrecedenceTest, SecondFailureDoesNotExtendTheWindow) {
   run_for(kRepairWindow - 20ms);
   ASSERT_FALSE(reply->has_value());
   cut_link("de");
-  run_for(25ms);
+  run_for(kRepairWindow - 5ms);
+  EXPECT_EQ(count_setups("f"), 0);
+  run_for(20ms);
   EXPECT_EQ(get_outcome(reply->value()), "ok");
+}
+
+TEST_F(PrecedenceTest, RepairThatWaitsForACoreRenewsTheWindowAndDelaysTheWithdrawal) {
+  TearDown();
+  start_routers({.cpu_model = CpuModel{.core_count = 7, .reports_arrival_times = true}});
+  const auto count_copies = [this] { return get_status("e").counters.at("topology_copies"); };
+  add_tunnel("c/busy", spec);
+  const std::uint64_t copy_count = count_copies();
+  apply_action(PauseRouterAction{"c"});
+  cut_link("bd");
+  run_for(45ms);
+  apply_action(ResumeRouterAction{"c"});
+  run_for(5ms);
+  submit_put("c/t", spec);
+  run_for(30ms);
+  EXPECT_EQ(get_path("a/t"), bypass);
+  EXPECT_EQ(count_setups("c"), 1);
+  EXPECT_EQ(count_copies(), copy_count);
+  run_for(30ms);
+  EXPECT_EQ(count_setups("c"), 2);
+  EXPECT_GT(count_copies(), copy_count);
 }
 
 TEST_F(PrecedenceTest, RepairWaitsForNoBatch) {

@@ -137,5 +137,58 @@ TEST_F(Crankback, SecondFailureBehindTheMergePointIsRepairedOrReportedAtOnce) {
   }
 }
 
+// After a longer gap the PathErr has reached ab, and is lost with it.
+TEST_F(Crankback, SpliceThatCrossesThePathErrOfAnotherFailureEndsTheLspAtOnce) {
+  for (Duration gap = 0ms; gap <= 3ms; gap += 500us) {
+    start_line({{.name = "ad", .metric = 31}, {.name = "de2", .capacity_mbps = 1}});
+    cut_link("de");
+    run_for(gap);
+    cut_link("ab");
+    run_for(25ms);
+
+    EXPECT_FALSE(get_tunnel("a/t").is_up) << gap.count();
+    TearDown();
+  }
+}
+
+// The tree of y leads back over z.
+TEST_F(Crankback, RerouteOfALargeTunnelTakesTheShortestBypassOfItsWholePath) {
+  start_line({{.name = "bz", .metric = 40},
+              {.name = "zy", .metric = 40},
+              {.name = "aw", .metric = 40},
+              {.name = "we", .metric = 40}});
+  fill_link("xy");
+  cut_link("bc");
+
+  expect_repaired({"aw", "we"});
+  EXPECT_EQ(get_counter("y", "repairs_rerouted"), 1);
+}
+
+// The planned bypass a-x-d leaves the hops at b and c behind, and e still believes that the LSP crosses them.
+TEST_F(Crankback, SecondRepairThatJoinsAnOldSegmentGoesOnToThePresentRoute) {
+  for (const bool has_bypass : {true, false}) {
+    for (const Duration gap : {5ms, 20ms, 50ms, 60ms}) {
+      start_network({{"ab"},
+                     {"bc"},
+                     {.name = "cd", .srlgs = {"conduit"}},
+                     {"de"},
+                     {.name = "ax", .metric = 16},
+                     {.name = "xd", .metric = 16},
+                     {.name = "ce", .capacity_mbps = has_bypass ? 1000 : 1, .metric = 60}});
+      add_tunnel("a/t", {.tail_end = "e", .bandwidth_mbps = 600});
+      wait_for_convergence();
+      cut_link("cd");
+      run_for(gap);
+      ASSERT_EQ(get_counter("d", "repairs_planned"), 1);
+      cut_link("de");
+      run_for(has_bypass ? 75ms : 25ms);
+
+      EXPECT_EQ(get_path("a/t"), has_bypass ? LinkNames({"ab", "bc", "ce"}) : LinkNames()) << gap.count();
+      EXPECT_TRUE(!has_bypass || get_counter("a", "setup_attempts") == 1) << gap.count();
+      TearDown();
+    }
+  }
+}
+
 }  // namespace
 }  // namespace pomona

@@ -78,8 +78,14 @@ TEST_F(OverloadPolicyTest, RepairWindowsEndTheWaitOfInputsAndLeaveAGap) {
   EXPECT_EQ(policy.get_input_delay(now), 0ms);
   EXPECT_EQ(policy.get_start_time(WorkClass::kRequest), now + kRepairWindow);
   EXPECT_LT(policy.get_start_time(WorkClass::kRestoration), now);
-  EXPECT_FALSE(policy.open_repair_window(now + kRepairWindow + 49ms, kRepairWindow));
-  EXPECT_TRUE(policy.open_repair_window(now + kRepairWindow + 50ms, kRepairWindow));
+  EXPECT_FALSE(policy.open_repair_window(now + 10ms, kRepairWindow));
+  for (const Duration time : {50ms, 100ms, 150ms}) {
+    EXPECT_TRUE(policy.open_repair_window(now + time, kRepairWindow));
+  }
+  EXPECT_EQ(policy.get_repair_window_end(), now + kMaxRepairWindow);
+  EXPECT_EQ(policy.get_withdrawal_time(), now + kMaxRepairWindow - kWithdrawalLead);
+  EXPECT_FALSE(policy.open_repair_window(now + kMaxRepairWindow + 49ms, kRepairWindow));
+  EXPECT_TRUE(policy.open_repair_window(now + kMaxRepairWindow + 50ms, kRepairWindow));
 }
 
 TEST_F(OverloadPolicyTest, SaturationSuspendsMovesAndLengthensPathTimeouts) {

@@ -193,5 +193,21 @@ TEST_F(RestorationTest, EntryEndsWithANewDelayOfTheLspsOwnRoute) {
   EXPECT_EQ(run_restoration(), "link1");
 }
 
+TEST_F(RestorationTest, AbandonsAnLspWhoseBypassesKeepMeetingFailedLinks) {
+  settings.links.push_back({.name = "link6", .capacity_mbps = 1000, .reservable_mbps = 1000, .metric = 60});
+  signaling.handle_adjacency_up(make_link_id("link6"));
+  datagrams.handle_adjacency_up(make_link_id("link6"));
+  ledger.configure(settings.links);
+  advertise_links();
+  cut_link();
+  for (const std::string link : {"link1", "link2", "link3", "link4", "link5"}) {
+    ASSERT_EQ(run_restoration(), link);
+    ted.record_failure(graph.find_edge(ted.get_own_node(), make_link_id(link)));
+    ted.record_failure(graph.find_edge(graph.find_node(path.head_end), make_link_id(link)));
+    refuse_bypass(link);
+  }
+  EXPECT_EQ(run_restoration(), "abandoned");
+}
+
 }  // namespace
 }  // namespace pomona

@@ -295,5 +295,24 @@ TEST_F(SegmentRepairTest, LinkThatReturnsAtOnceHasNoOldReservation) {
   EXPECT_THAT(list_reserved_directions(), ElementsAre("ab", "cd", "de"));
 }
 
+TEST_F(SegmentRepairTest, BatchListsEachLinkOnceAndIsRefusedWithAnIndexBeyondThatList) {
+  for (const std::string name : {"t1", "t2", "t3"}) {
+    add_lsp(name, 100);
+  }
+  cut_link("bc");
+  for (int count = 0; count < 3; ++count) {
+    splice_next_hop('c', {"bx", "xd"});
+  }
+  deliver('c', "cd");
+  wire::SignalingBatch batch;
+  routers.at('d').signaling.fill_batch(make_link_id("xd"), batch, kMaxFrameBytes);
+  ASSERT_EQ(batch.repair_resvs_size(), 3);
+  EXPECT_EQ(batch.links_size(), 5);
+  EXPECT_EQ(find_batch_error(batch, make_link_id("xd")), std::nullopt);
+
+  batch.mutable_links()->RemoveLast();
+  EXPECT_NE(find_batch_error(batch, make_link_id("xd")), std::nullopt);
+}
+
 }  // namespace
 }  // namespace pomona
