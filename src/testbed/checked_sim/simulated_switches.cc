@@ -75,6 +75,7 @@ void SimulatedSwitches::load_table(const std::string& router, const ForwardingVi
 
 void SimulatedSwitches::handle_event(const std::string& router, const ForwardingEvent& event) {
   last_change_times_[event.entry.tunnel] = simulator_.get_time();
+  switches_.at(router).assignments.emplace(event.entry.in_label, event.entry.tunnel);
   simulator_.schedule_handler(
       switches_.at(router).delay, [this, router, event, boot_id = simulator_.get_boot_id(router)] {
         const EntryKey key = make_key(event.entry);
@@ -90,7 +91,9 @@ void SimulatedSwitches::handle_event(const std::string& router, const Forwarding
 }
 
 void SimulatedSwitches::handle_replaced_disk(const std::string& router) {
-  switches_.at(router).unknown_quarantine_end = simulator_.get_time() + kLabelQuarantineTime;
+  Switch& state = switches_.at(router);
+  state.forgotten_assignments = state.assignments;
+  state.unknown_quarantine_end = simulator_.get_time() + kLabelQuarantineTime;
 }
 
 // The changes of one slice share an acknowledgment.
@@ -109,6 +112,7 @@ void SimulatedSwitches::set_entry(const std::string& router, const ForwardingEnt
   erase_entry(router, make_key(entry));
   switches_.at(router).entries.emplace(make_key(entry), entry);
   if (entry.in_label != 0) {
+    switches_.at(router).assignments.emplace(entry.in_label, entry.tunnel);
     check_owner({router, entry.in_label});
   }
   if (entry.out_label != 0) {
@@ -127,14 +131,18 @@ void SimulatedSwitches::erase_entry(const std::string& router, const EntryKey& k
 }
 
 void SimulatedSwitches::check_owner(const RouterLabel& label) {
-  if (simulator_.get_time() < switches_.at(label.first).unknown_quarantine_end) {
-    return;
-  }
-  const auto& entries = switches_.at(label.first).entries;
+  const Switch& state = switches_.at(label.first);
+  // Only the tunnel's tag keeps these apart. Two assignments after the disk's replacement are not exempt.
+  const auto is_forgotten = [&](const TunnelName& tunnel) {
+    return simulator_.get_time() < state.unknown_quarantine_end &&
+           state.forgotten_assignments.contains({label.second, tunnel});
+  };
+  const auto& entries = state.entries;
   const auto entry = entries.find({label.second, {}});
   for (auto [sender, last] = senders_.equal_range(label); entry != entries.end() && sender != last;
        ++sender) {
-    if (const TunnelName& owner = entry->second.tunnel; sender->second != owner) {
+    if (const TunnelName& owner = entry->second.tunnel;
+        sender->second != owner && !is_forgotten(sender->second) && !is_forgotten(owner)) {
       handle_violation_(fmt::format("packets of {}/{} reach the label {} of {}, which belongs to {}/{}",
                                     sender->second.head_end, sender->second.name, label.second, label.first,
                                     owner.head_end, owner.name));

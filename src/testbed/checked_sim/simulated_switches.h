@@ -46,7 +46,9 @@ class SimulatedSwitches {
     std::optional<std::uint64_t> boot_id;  // Of the table that its forwarder has read.
     std::uint64_t version = 0;
     UnixTime lease_end;
-    UnixTime unknown_quarantine_end;  // Of the labels that the router's disk does not record.
+    std::set<EntryKey> assignments;            // Each label that the router has assigned, with its tunnel.
+    std::set<EntryKey> forgotten_assignments;  // Those from before its last start with an old or empty disk.
+    UnixTime unknown_quarantine_end;           // Of the forgotten assignments.
     std::map<EntryKey, ForwardingEntry> entries;
     std::map<EntryKey, UnixTime> linger_ends;  // Of the entries that the table no longer has.
   };
