@@ -430,10 +430,17 @@ TEST_F(OverloadTest, OverdueEvidenceAddsNoKeepalivesUntilThereIsNewerEvidence) {
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1});
   run_for(5s);
   const std::uint64_t initial_count = get_status("b").counters.at("keepalives_sent");
+  std::size_t packet_count = 0;
+  get_network().set_output_hook([&](const std::string& router, Output& output) {
+    packet_count += router == "b" ? output.link_frames.size() + output.link_datagrams.size() : 0;
+  });
   apply_action(PauseRouterAction{"d"});
   run_for(2s);
+  get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
   // The router has 4 links, and 10 or 11 ticks in that time.
   EXPECT_LE(get_status("b").counters.at("keepalives_sent") - initial_count, 44);
+  // That counter omits the request of b for ages. It, and the answer to that of a, take two packets each.
+  EXPECT_LE(packet_count, 44 + 4);
   apply_action(ResumeRouterAction{"d"});
 }
 
