@@ -37,7 +37,7 @@ void FramePacer::handle_acknowledgment(const wire::Lease& lease, TimePoint now,
       {lease.received_frame_count(),
        Duration(std::min<std::uint64_t>(lease.echo_delay_us(), kMaxHoldTime.count())),
        Duration(std::min<std::uint64_t>(lease.timestamp_us(), Duration::max().count() / 2)),
-       lease.received_datagram_number()},
+       lease.received_datagram_number(), lease.is_backlogged()},
       now, conditions);
 }
 

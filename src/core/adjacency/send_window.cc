@@ -22,6 +22,8 @@ constexpr std::ptrdiff_t kMinFastIdleBytes = 8000;
 constexpr Duration kUsageHalfLife = std::chrono::seconds(1);
 // A lease survives the delay of five windows. The links of a small network keep two of them among themselves.
 constexpr std::ptrdiff_t kSharedWindowCount = 2;
+// A lease survives five.
+constexpr int kMaxLatePeerTargetDelays = 4;
 // A queue is assumed to drain at this fraction of the measured rate, which may have fallen since.
 constexpr int kDrainRateDivisor = 4;
 
@@ -152,6 +154,7 @@ SendWindow::Delivery SendWindow::measure_delivery(const Acknowledgment& acknowle
                                                   std::size_t frame_count, TimePoint now,
                                                   const Timers& timers) {
   Delivery delivery{.frames = std::span(frames_).first(frame_count), .old_size_bytes = size_bytes_};
+  delivery.is_peer_backlogged = acknowledgment.is_backlogged;
   for (const SentFrame& frame : delivery.frames) {
     delivery.byte_count += frame.byte_count;
     delivery.is_exact |= frame.requests_ack;
@@ -211,8 +214,12 @@ void SendWindow::handle_exact_delivery(const Delivery& delivery, TimePoint now,
                                        const WindowConditions& conditions) {
   const Duration target_delay = delivery.target_delay;
   if (delivery.queueing_delay > 2 * target_delay) {
+    // On a fast link, the delay of an overloaded peer is its wait for a core. A smaller window would not
+    // shorten that, and evidence would fill it.
+    const bool is_peer_late = delivery.is_peer_backlogged && is_fast() &&
+                              delivery.queueing_delay <= kMaxLatePeerTargetDelays * target_delay;
     // A queue in the opposite direction must not starve a small window.
-    if (delivery.forward_delay > target_delay || size_bytes_ > 2 * kUnqueuedInitialBytes) {
+    if (!is_peer_late && (delivery.forward_delay > target_delay || size_bytes_ > 2 * kUnqueuedInitialBytes)) {
       shrink_window(delivery);
     }
     probes_.postpone_probes(now + conditions.timers.hold_time);

@@ -30,6 +30,7 @@ struct Acknowledgment {
   Duration delay{};                   // From the arrival of the newest frame or datagram until `timestamp`.
   Duration timestamp{};               // When the acknowledgment left, on the peer's clock.
   std::uint64_t datagram_number = 0;  // The highest that the peer has received.
+  bool is_backlogged = false;         // See wire::Lease.
 };
 
 class SendWindow {
@@ -112,7 +113,8 @@ class SendWindow {
     std::span<const SentFrame> frames;
     std::ptrdiff_t byte_count = 0;
     std::ptrdiff_t old_size_bytes = 0;  // `size_bytes_` before the acknowledgment.
-    bool is_exact = false;              // The acknowledgment was requested.
+    bool is_peer_backlogged = false;
+    bool is_exact = false;  // The acknowledgment was requested.
     Duration round_trip{};
     Duration queueing_delay{};
     Duration forward_delay{};  // This direction's part of `queueing_delay`.

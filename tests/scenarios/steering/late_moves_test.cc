@@ -9,10 +9,10 @@ class LateMoves : public Scenario {
   static constexpr int kTunnelCount = 1500;
 
   // The tunnels from a to d take bd, beside an empty detour over c.
-  void start_with_tunnels(int pinned_count = 0) {
+  void start_with_tunnels(int pinned_count = 0, std::uint64_t seed = SimulatorOptions{}.seed) {
     start_network(
         {{"ab", 100'000}, {"bd", 10'000}, {"bc", 100'000}, {"cd", 100'000}, {.name = "ce", .srlgs = {"x"}}},
-        {}, {.slice_time = 1ms});
+        {}, {.seed = seed, .slice_time = 1ms});
     PendingReply reply;
     for (int index = 0; index < kTunnelCount; ++index) {
       TunnelSpec spec{
@@ -110,6 +110,16 @@ TEST_F(LateMoves, LetTheFarEndRemoveALink) {
   throttle_head_end(12s);
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
   EXPECT_EQ(get_outcome(run_command("d", Reconfigure{original})), "ok");
+}
+
+// If the send window of b took the head-end's waits for a queue, evidence would leave the answers no room.
+TEST_F(LateMoves, KeepTheirRateAtAnyPhaseOfTheKeepalives) {
+  for (std::uint64_t seed = 2; seed <= 4; ++seed) {
+    start_with_tunnels(/*pinned_count=*/0, seed);
+    submit_link_change([](LinkSettings& link) { link.srlgs = {"x"}; });
+    throttle_head_end(8s);
+    EXPECT_EQ(get_link("bd").reserved_mbps, 0) << "seed " << seed;
+  }
 }
 
 TEST_F(LateMoves, OutlastASetupTimeoutOnASlowDetour) {
