@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <numeric>
-#include <ranges>
 
 #include "testbed/driver/host_completions.h"
 
@@ -12,10 +11,8 @@ namespace {
 
 // Initial tunnels leave in waves, so that large tunnels find room before small ones have fragmented it.
 constexpr std::size_t kWaveTunnelsPerRouter = 6;
-// The routers of one machine must answer a wave within the request timeout. Each wave ends with a wait, so
-// many machines need larger ones to stay busy.
+// One thread sends the requests and times the replies, and must not fall behind by the replies' deadline.
 constexpr std::size_t kMaxWaveSize = 4000;
-constexpr std::size_t kWaveTunnelsPerHost = 400;
 constexpr std::size_t kMaxWaveDivisor = 16;
 // A refusal takes seconds, so the next wave does not wait for the last twentieth of the replies.
 constexpr std::size_t kTailDivisor = 20;
@@ -24,25 +21,18 @@ bool has_unknown_outcome(const RequestSample& sample) {
   return sample.error && is_outcome_unknown(*sample.error);
 }
 
-std::size_t compute_max_wave_size(const DriverOptions& options, std::size_t router_count) {
-  const auto host_names = std::views::values(options.router_hosts);
-  const std::set<std::string_view> hosts(host_names.begin(), host_names.end());
-  return std::min(kWaveTunnelsPerRouter * router_count,
-                  std::max(kMaxWaveSize, kWaveTunnelsPerHost * hosts.size()));
-}
-
 // A closed loop: a wave waits for the replies to the previous one. If the routers are too slow for a wave,
 // the next is half as large.
 class WaveSender {
  public:
   // All arguments must outlive the sender.
-  WaveSender(Observer& observer, RequestClient& client, std::span<const TunnelRequest> tunnels,
-             std::size_t max_wave_size)
+  WaveSender(Observer& observer, RequestClient& client, std::span<const TunnelRequest> tunnels)
       : observer_(observer),
         client_(client),
         tunnels_(tunnels),
         samples_(tunnels.size()),
-        max_wave_size_(max_wave_size),
+        max_wave_size_(
+            std::min(kWaveTunnelsPerRouter * observer.get_graph().get_router_count(), kMaxWaveSize)),
         wave_size_(max_wave_size_) {}
 
   // Returns once each tunnel at `indices` has a new sample.
@@ -104,8 +94,7 @@ InitialLoadReport request_initial_tunnels(const DriverOptions& options, Observer
   });
   InitialLoadReport report;
   const UnixTime start = observer.get_time();
-  WaveSender sender(observer, client, tunnels,
-                    compute_max_wave_size(options, observer.get_graph().get_router_count()));
+  WaveSender sender(observer, client, tunnels);
   const std::vector<RequestSample>& samples = sender.get_samples();
   for (std::size_t attempt = 1;; ++attempt) {
     sender.send_waves(indices);
