@@ -287,3 +287,21 @@ Planning now pauses from a lag of 2 ms, for up to 6 s after each slice, and a la
 | --- | --- | --- |
 | The pause alone | 61; at least 37, without a report | 644 |
 | **Both** | 0; 58 | 729; 696 |
+
+## Evidence as the load
+
+After datagram keepalives, the violations on 4 cores had one main cause. A lag lowered the age limits, lower limits made most lists urgent, urgent lists took the stream and woke their receivers, and that kept the lag.
+[Requests for late ages](keepalive-datagrams.md#ages-on-lossy-links) replaced the urgent lists, [early keepalives share wake-ups](keepalive-datagrams.md#early-keepalives-that-share-a-wake-up), and a
+[stall notice](link-timers.md#stall-notices) keeps the adjacencies of a hub whose neighbors run on time.
+
+`WavesOfRequestsBesideHeavyKeepalivesLeaveEveryTunnelConfirmed` passed only for some of the simulator's seeds. Each row changes one thing while a router batches:
+
+| Variant | Seeds that fail, of 8 |
+| --- | --- |
+| A tick advances by up to 100 ms to share an early keepalive's wake-up, as before | 3 |
+| By 150 ms | 4 |
+| **By 50 ms**; never | 0, and 0 of 16 on a later commit; 0 |
+| No lower age limits; limits lower by twice as much | 3; 1 |
+| Early keepalives 20 ms apart, instead of 50; 100 ms apart | 8, with over 12,000 violations each or without an end; 8, none of which ended |
+
+A tick ends a batch, so advanced ticks shortened the batches when they mattered most. The simulated wake-up of that test costs as much as a tick's frames. A real one costs a fifth, and the real effect of this step was not measured.

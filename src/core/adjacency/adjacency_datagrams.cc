@@ -78,7 +78,7 @@ void Adjacency::add_due_datagram(TimePoint now, std::vector<LinkFrame>& datagram
       need == DatagramNeed::kPoll ||
       (need == DatagramNeed::kAgeRequest && connection.datagrams.has_recent_loss(now)));
   frame.mutable_lease()->set_requests_ages(need == DatagramNeed::kAgeRequest);
-  ages.resize(std::min<std::size_t>(ages.size(), kAgesPerDatagram * kMaxDatagramsPerList));
+  ages.resize(std::min(ages.size(), std::size_t{kAgesPerDatagram} * kMaxDatagramsPerList));
   frame.mutable_lsp_ages()->Assign(ages.begin(), ages.end());
   add_datagrams(frame, now, datagrams);
 }

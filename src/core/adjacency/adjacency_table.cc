@@ -218,7 +218,9 @@ void AdjacencyTable::expire_leases() {
 }
 
 bool AdjacencyTable::run_timers(bool may_advance) {
-  if (context_.now.monotonic + (may_advance ? keepalive_interval_ / 2 : Duration{}) < next_tick_) {
+  // A tick ends a batch, so a router that batches would otherwise send up to twice as many.
+  const Duration max_advance = keepalive_interval_ / (context_.overload.is_batching() ? 4 : 2);
+  if (context_.now.monotonic + (may_advance ? max_advance : Duration{}) < next_tick_) {
     return false;
   }
   context_.overload.record_tick(next_tick_, context_.now.monotonic);

@@ -34,16 +34,16 @@ class LabelAssignments {
   }
 
   // Moves the ages of unacknowledged labels to the end of `ages`, and returns the number of the others.
-  [[nodiscard]] std::size_t partition_ages(std::span<std::uint32_t> ages) const {
+  [[nodiscard]] std::ptrdiff_t partition_ages(std::span<std::uint32_t> ages) const {
     if (labels_.empty()) {
-      return ages.size();
+      return std::ssize(ages);
     }
     std::vector<Label> labels = labels_;
     std::ranges::sort(labels);
     const auto is_acknowledged = [&labels](std::uint32_t age) {
       return !std::ranges::binary_search(labels, age >> kAgeBitCount);
     };
-    return ages.size() - std::ranges::stable_partition(ages, is_acknowledged).size();
+    return std::ranges::stable_partition(ages, is_acknowledged).begin() - ages.begin();
   }
 
   // The number of frames with signaling that assign all acknowledged labels, and that assign all labels.

@@ -164,6 +164,7 @@ TEST_P(LossyRing, KeepsEveryTunnelConfirmedUnderBurstsOfRequests) {
   const int router_count = GetParam().router_count;
   const auto get_name = [=](int index) { return "r" + std::to_string(index % router_count); };
   std::vector<ScenarioLink> links;
+  links.reserve(router_count);
   for (int index = 0; index < router_count; ++index) {
     links.push_back(
         {.name = get_name(index) + "_" + get_name(index + 1), .capacity_mbps = 100'000, .delay = 2ms});
