@@ -23,9 +23,11 @@ void SpanningTree::handle_changed_node(NodeIndex node) {
 
 void SpanningTree::handle_changed_edges(std::span<const EdgeIndex> edges) {
   for (const EdgeIndex index : edges) {
-    if (const Edge& edge = graph_.get_edge(index); !contains(edge.from)) {
+    const Edge& edge = graph_.get_edge(index);
+    if (!contains(edge.from)) {
       continue;
-    } else if (edge.is_usable) {
+    }
+    if (edge.is_usable) {
       offer_depth(edge);
     } else {
       recompute_offer(edge.to);
