@@ -9,17 +9,12 @@
 #include <algorithm>
 #include <sstream>
 
-#include "formats/placement/router_settings.h"
 #include "prediction/cut_prediction.h"
 #include "prediction/drain_prediction.h"
-#include "testbed/driver/driver.h"
-#include "testbed/sim/simulator.h"
-#include "verify/access/fan_out.h"
+#include "simulated_network.h"
 
 namespace pomona {
 namespace {
-
-constexpr Duration kSettlingTime = std::chrono::seconds(8);
 
 using TunnelMap = std::map<TunnelName, Mbps>;
 
@@ -29,17 +24,6 @@ struct Expectation {
   bool has_race = false;
   std::map<TunnelName, std::vector<std::string>> paths;  // Of the tunnels on a cut.
 };
-
-ReportedNetwork read_state(Simulator& simulator) {
-  ReportedNetwork state;
-  for (const TopologyRouter& router : simulator.get_topology().routers) {
-    state.links[router.name] =
-        *query_routers(simulator, &RouterAccess::fetch_links, {&router.name, 1}).front();
-    std::ranges::move(*query_routers(simulator, &RouterAccess::fetch_tunnels, {&router.name, 1}).front(),
-                      std::back_inserter(state.tunnels));
-  }
-  return state;
-}
 
 std::map<std::string, std::set<std::string>> list_srlg_links(const Topology& topology) {
   std::map<std::string, std::set<std::string>> links;
@@ -174,19 +158,11 @@ int run_experiment(std::span<const std::string> arguments) {
     fmt::print(stderr, "usage: prediction_error WORKLOAD cut|drain [SRLG...]\n");
     return 2;
   }
-  auto workload = read_workload(arguments[0]);
-  if (!workload) {
-    fmt::print(stderr, "{}\n", workload.error());
+  const std::unique_ptr<Simulator> simulator = load_workload(arguments[0]);
+  if (!simulator) {
     return 2;
   }
-  workload->events.clear();
-  Simulator simulator(workload->topology, make_router_settings(workload->topology, {}));
-  if (const auto report = run_workload(simulator, *workload, {}); !report) {
-    fmt::print(stderr, "{}\n", report.error());
-    return 1;
-  }
-  run_for(simulator, kSettlingTime);
-  Experiment experiment(simulator, arguments[1] == "cut");
+  Experiment experiment(*simulator, arguments[1] == "cut");
   if (arguments.size() == 2) {
     experiment.list_candidates();
   }

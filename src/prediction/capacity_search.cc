@@ -10,6 +10,9 @@ namespace {
 // Each round of the search tries this many amounts in parallel. A constant keeps the result independent of
 // the number of cores.
 constexpr Mbps kAmountsPerRound = 15;
+// A round for a failure of more hops takes a large part of a second, so the search ends within 0.1%.
+constexpr std::size_t kMaxExactHopCount = 1000;
+constexpr Mbps kToleranceDivisor = 1000;
 
 class CapacitySearch {
  public:
@@ -28,7 +31,16 @@ class CapacitySearch {
       result_.limiting_links.emplace(model_.get_graph().get_link_name(edge));
     }
     std::optional<std::size_t> limiting_failure_index;
-    for (Mbps amount = widest_mbps; amount > 0;) {
+    Mbps amount = widest_mbps;
+    for (std::size_t index = 0; query_.must_survive && index < predictor_.get_failures().size(); ++index) {
+      if (const Mbps bound_mbps = find_upper_bound(predictor_.get_failures()[index], amount);
+          bound_mbps < amount) {
+        amount = bound_mbps;
+        unsafe_mbps_ = bound_mbps + 1;
+        limiting_failure_index = index;
+      }
+    }
+    while (amount > 0) {
       const Sale sale = place_sale(amount);
       const std::optional<std::size_t> failure_index =
           query_.must_survive ? predictor_.find_exposing_failure(sale) : std::nullopt;
@@ -42,8 +54,7 @@ class CapacitySearch {
       limiting_failure_index = failure_index;
     }
     if (limiting_failure_index) {
-      record_limit(
-          predictor_.assess_failure(place_sale(result_.bandwidth_mbps + 1), *limiting_failure_index));
+      record_limit(predictor_.assess_failure(place_sale(unsafe_mbps_), *limiting_failure_index));
     }
     return std::move(result_);
   }
@@ -69,6 +80,23 @@ class CapacitySearch {
     const std::optional<Sale> sale = predictor_.place_sale({make_view(amount)}, /*may_preempt=*/false);
     return sale ? std::ranges::find(sale->assignments, index_, &TunnelAssignment::index)->edges
                 : std::vector<EdgeIndex>();
+  }
+
+  // Returns the most, up to `max_mbps`, that the network could carry after `failure` if it were empty.
+  Mbps find_upper_bound(const Failure& failure, Mbps max_mbps) {
+    if (failure.routers.contains(query_.head_end) || failure.routers.contains(query_.spec.tail_end)) {
+      return max_mbps;
+    }
+    const std::vector<EdgeIndex> failed_edges = list_failed_edges(model_.get_graph(), failure);
+    const auto can_ever_fit = [&](Mbps amount) {
+      const TunnelView view = make_view(amount);
+      const ModelTunnel request = model_.resolve_request(index_, view);
+      ModelQuery query(model_, index_, request);
+      query.get().level = AdmissionLevel::kEmptyNetwork;
+      query.get().excluded_edges = failed_edges;
+      return finder_.find_path(view_, query.get()).has_value();
+    };
+    return max_mbps == 0 || can_ever_fit(max_mbps) ? max_mbps : find_last_amount(0, max_mbps, can_ever_fit);
   }
 
   Sale place_sale(Mbps amount) {
@@ -97,7 +125,12 @@ class CapacitySearch {
   // Returns the largest amount below `high` after which the failure exposes no tunnel, or 0.
   Mbps find_safe_amount(Mbps high, std::size_t failure_index) {
     Mbps low = 0;
-    while (high - low > 1) {
+    std::size_t hop_count = 0;
+    for (const EdgeIndex edge :
+         list_failed_edges(model_.get_graph(), predictor_.get_failures()[failure_index])) {
+      hop_count += model_.get_tunnels_on(edge).size();
+    }
+    while (high - low > 1 + (hop_count > kMaxExactHopCount ? low / kToleranceDivisor : 0)) {
       const std::vector<Mbps> amounts = choose_amounts(low, high);
       std::vector<Sale> sales;
       std::ranges::transform(amounts, std::back_inserter(sales),
@@ -106,6 +139,7 @@ class CapacitySearch {
       low = safe_index < amounts.size() ? amounts[safe_index] : low;
       high = safe_index > 0 ? amounts[safe_index - 1] : high;
     }
+    unsafe_mbps_ = high;
     return low;
   }
 
@@ -124,7 +158,9 @@ class CapacitySearch {
   SalePredictor predictor_;
   const NetworkModel& model_ = predictor_.get_model();
   BandwidthView view_{model_.get_graph()};
+  PathFinder finder_{model_.get_graph(), make_router_id(query_.head_end)};
   TunnelIndex index_ = model_.find_tunnel(name_.head_end, name_.name).value();
+  Mbps unsafe_mbps_ = 0;  // The least amount that has failed.
   Capacity result_;
 };
 

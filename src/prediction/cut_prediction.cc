@@ -15,11 +15,20 @@ constexpr std::uint64_t kMaxUncontendedCutEffort = 3'000'000;
 // With few random runs, the ordered runs add this share to what each new path reserves. It stands for the
 // detours and the fragmentation of the timings that no run has tried.
 constexpr Mbps kWastePercent = 10;
+constexpr Mbps kThoroughWastePercent = 25;
+// A failure of many tunnels varies less between runs, and its waste is a wider margin.
+constexpr std::uint32_t kThoroughRunCount = 8;
+constexpr std::uint64_t kMaxThoroughEffort = 20'000'000;
 
-RunLimits choose_run_limits(const Graph& graph) {
+RunLimits choose_run_limits(const Graph& graph, PredictionDepth depth) {
+  if (depth == PredictionDepth::kOrdered) {
+    return {0, 0, 0};
+  }
   const std::uint64_t effort =
       std::min(kNetworkEffort / (graph.get_edges().size() + 1), kMaxPredictionEffort);
-  return {std::min(effort, kMaxUncontendedCutEffort), effort, /*min_run_count=*/1};
+  return {std::min(effort, kMaxUncontendedCutEffort), effort,
+          /*min_run_count=*/1, depth == PredictionDepth::kThorough ? kThoroughRunCount : 0,
+          kMaxThoroughEffort};
 }
 
 // One setup that preempts one victim is a sequence, and a tunnel that can never fit competes with none.
@@ -46,7 +55,7 @@ void add_other_runs(HeadEndModel& head_ends, FailureRuns& runs, RiskRecorder& ri
                            has_concurrent_setup;
     risks.record_run(lost_tunnels);
   };
-  while (head_ends.start_random_run(choose_run_limits(head_ends.get_view().get_graph()))) {
+  while (head_ends.start_random_run(choose_run_limits(head_ends.get_view().get_graph(), options.depth))) {
     if (options.is_conclusive && options.is_conclusive(prediction)) {
       prediction.has_few_runs = true;
       return;
@@ -56,7 +65,10 @@ void add_other_runs(HeadEndModel& head_ends, FailureRuns& runs, RiskRecorder& ri
   }
   prediction.has_race |= head_ends.has_too_few_runs();
   prediction.has_few_runs = head_ends.has_few_runs();
-  const Mbps waste_percent = prediction.has_few_runs ? kWastePercent : 0;
+  Mbps waste_percent = 0;
+  if (prediction.has_few_runs) {
+    waste_percent = options.depth == PredictionDepth::kThorough ? kThoroughWastePercent : kWastePercent;
+  }
   std::vector<TunnelIndex> order = prediction.affected;
   std::ranges::stable_sort(order, {}, [&](TunnelIndex index) {
     return head_ends.get_model().get_tunnels()[index].view->spec.bandwidth_mbps;
@@ -69,6 +81,11 @@ void add_other_runs(HeadEndModel& head_ends, FailureRuns& runs, RiskRecorder& ri
     std::ranges::stable_partition(order, is_watched);
   }
   runs.run_in_order(order, waste_percent, record_run);
+  // The largest first fill a cut to the last Mbit/s, which shuts out the small tunnels.
+  if (!prediction.at_risk.empty() && prediction.has_few_runs && options.depth != PredictionDepth::kOrdered) {
+    std::ranges::reverse(order);
+    runs.run_in_order(order, waste_percent, record_run);
+  }
   if (!prediction.has_race && !head_ends.is_sample_small()) {
     std::erase_if(prediction.at_risk, [](const auto& entry) { return entry.second == 0; });
   }
@@ -86,14 +103,15 @@ FailurePrediction CutPredictor::predict_failure(const Failure& failure, const Pr
                                .victims = head_ends_.get_victims(),
                                .down = runs.list_lost_tunnels()};
   RiskRecorder risks(initial_, head_ends_, options.watched_tunnels, prediction);
-  if (!options.is_nominal_only) {
+  if (options.depth != PredictionDepth::kNominal) {
     prediction.has_race = has_shortage(head_ends_, prediction);
     risks.record_run(prediction.down);
   }
   if (options.inspect_outcome) {
     options.inspect_outcome(head_ends_, prediction);
   }
-  if (!options.is_nominal_only && !(prediction.affected.empty() && prediction.terminated.empty())) {
+  if (options.depth != PredictionDepth::kNominal &&
+      !(prediction.affected.empty() && prediction.terminated.empty())) {
     add_other_runs(head_ends_, runs, risks, options, prediction);
   }
   assign_tunnels(previous);

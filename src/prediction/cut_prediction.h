@@ -41,8 +41,15 @@ struct TunnelAssignment {
   std::vector<EdgeIndex> standby_edges;
 };
 
+enum class PredictionDepth : std::uint8_t {
+  kNominal,  // It finds no tunnels at risk.
+  kOrdered,  // No random runs.
+  kNormal,
+  kThorough,  // More random runs, and a wider margin.
+};
+
 struct PredictionOptions {
-  bool is_nominal_only = false;
+  PredictionDepth depth = PredictionDepth::kNormal;
   // Called at the end of the nominal run. It may change the model.
   std::function<void(HeadEndModel&, const FailurePrediction&)> inspect_outcome;
   // Called between the runs. If it returns true, the prediction ends incomplete.

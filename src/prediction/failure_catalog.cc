@@ -1,8 +1,23 @@
 #include "prediction/failure_catalog.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
 namespace pomona {
+
+std::vector<EdgeIndex> list_failed_edges(const Graph& graph, const Failure& failure) {
+  absl::flat_hash_set<LinkId> links;
+  for (const std::string& link : failure.links) {
+    links.insert(make_link_id(link));
+  }
+  std::vector<EdgeIndex> edges;
+  for (EdgeIndex edge = 0; edge < graph.get_edges().size(); ++edge) {
+    if (links.contains(graph.get_details(edge).link)) {
+      edges.push_back(edge);
+    }
+  }
+  return edges;
+}
 
 FailureCatalog::FailureCatalog(const ReportedNetwork& state) {
   for (const auto& [router, links] : state.links) {

@@ -14,6 +14,8 @@ struct Failure {
   std::set<std::string> routers;
 };
 
+std::vector<EdgeIndex> list_failed_edges(const Graph& graph, const Failure& failure);
+
 struct FailureKinds {
   bool has_srlgs = false;  // A link without an SRLG is a risk of its own.
   bool has_routers = false;

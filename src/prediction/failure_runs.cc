@@ -1,7 +1,5 @@
 #include "prediction/failure_runs.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "prediction/random_schedule.h"
@@ -9,18 +7,10 @@
 namespace pomona {
 
 FailureRuns::FailureRuns(const NetworkModel& initial, HeadEndModel& head_ends, const Failure& failure)
-    : initial_(initial), head_ends_(head_ends) {
-  const Graph& graph = initial.get_graph();
-  absl::flat_hash_set<LinkId> links;
-  for (const std::string& link : failure.links) {
-    links.insert(make_link_id(link));
-  }
+    : initial_(initial), head_ends_(head_ends), failure_{list_failed_edges(initial.get_graph(), failure)} {
   std::set<TunnelIndex> indexes;
-  for (EdgeIndex edge = 0; edge < graph.get_edges().size(); ++edge) {
-    if (links.contains(graph.get_details(edge).link)) {
-      failure_.edges.push_back(edge);
-      indexes.insert(initial.get_tunnels_on(edge).begin(), initial.get_tunnels_on(edge).end());
-    }
+  for (const EdgeIndex edge : failure_.edges) {
+    indexes.insert(initial.get_tunnels_on(edge).begin(), initial.get_tunnels_on(edge).end());
   }
   for (const TunnelIndex index : indexes) {
     const TunnelView& view = *initial.get_tunnels()[index].view;
@@ -33,7 +23,10 @@ FailureRuns::FailureRuns(const NetworkModel& initial, HeadEndModel& head_ends, c
 
 std::vector<TunnelIndex> FailureRuns::list_lost_tunnels() const {
   std::vector<TunnelIndex> indexes = head_ends_.list_down_tunnels();
-  std::erase_if(indexes, [this](TunnelIndex index) { return initial_.get_tunnels()[index].edges.empty(); });
+  // A terminated tunnel may be preempted before its release.
+  std::erase_if(indexes, [this](TunnelIndex index) {
+    return initial_.get_tunnels()[index].edges.empty() || std::ranges::binary_search(terminated_, index);
+  });
   return indexes;
 }
 

@@ -45,6 +45,7 @@ void HeadEndModel::restart(std::span<const EdgeIndex> failed_edges) {
   finder_.prepare_landmarks();
   stale_finder_.prepare_landmarks();
   involved_tunnels_.clear();
+  can_ever_fit_.clear();
   has_contention_ = has_had_shortage_ = false;
   preempting_priority_ = kLowestPriority;
   random_run_count_ = 0;
@@ -79,7 +80,7 @@ void HeadEndModel::start_ordered_run() {
   involved_tunnels_.merge(std::exchange(changed_tunnels_, {}));
   path_changes_.clear();
   victims_.clear();
-  preemption_edges_.clear();
+  preemptions_.clear();
   recent_victims_.clear();
   has_shortage_ = false;
   deviation_probability_ = 0;
@@ -91,6 +92,7 @@ bool HeadEndModel::start_random_run(const RunLimits& limits) {
   const std::uint64_t effort = get_search_effort() - past_effort_ + other_effort_;
   ++random_run_count_;
   return random_run_count_ <= limits.min_run_count ||
+         (random_run_count_ <= limits.extended_run_count && effort < limits.max_extended_effort) ||
          (random_run_count_ <= get_max_run_count() &&
           effort < (has_contention_ ? limits.max_contended_effort : limits.max_effort));
 }
@@ -157,8 +159,7 @@ bool HeadEndModel::signal_paths(const ModelSetup& setup, std::span<const EdgeInd
     return false;
   }
   for (const EdgeIndex edge : full_edges) {
-    Priority& priority = preemption_edges_.try_emplace(edge, kLowestPriority).first->second;
-    priority = std::min(priority, view.spec.priority);
+    preemptions_.emplace(edge, setup.index);
   }
   for (const TunnelIndex victim : *victims) {
     release_lost_paths(victim, [&](EdgeIndex edge) { return std::ranges::count(full_edges, edge) > 0; });
@@ -178,6 +179,9 @@ bool HeadEndModel::signal_paths(const ModelSetup& setup, std::span<const EdgeInd
 }
 
 bool HeadEndModel::repair_tunnel(TunnelIndex index) {
+  if (is_known_to_never_fit(index)) {
+    return false;
+  }
   const std::vector<EdgeIndex>& edges = model_.get_tunnels()[index].edges;
   const LostRange lost = find_lost_range(view_, {}, edges);
   ModelQuery query(model_, index);
@@ -195,6 +199,9 @@ bool HeadEndModel::repair_tunnel(TunnelIndex index) {
 }
 
 bool HeadEndModel::restore_tunnel(TunnelIndex index) {
+  if (is_known_to_never_fit(index)) {
+    return false;
+  }
   const ModelTunnel& tunnel = model_.get_tunnels()[index];
   if (!tunnel.last_edges.empty() && !draw_deviation()) {
     ModelQuery query(model_, index);
@@ -224,15 +231,9 @@ bool HeadEndModel::move_active_path(TunnelIndex index, SetupKind kind,
   }
   const std::vector<EdgeIndex>& edges = model_.get_tunnels()[index].edges;
   const bool leaves_drains = policy.drain_use == DrainUse::kFewerDrains;
-  const std::vector<EdgeIndex> excluded_edges =
-      leaves_drains ? list_other_drained_edges(view_.get_graph(), edges)
-                    : std::vector(edges_to_leave.begin(), edges_to_leave.end());
+  Exclusions excluded_edges(edges_to_leave.begin(), edges_to_leave.end());
   ModelQuery model_query(model_, index);
-  PathQuery& query =
-      complete_query(model_query, {index, kind},
-                     policy.admission == PathAdmission::kUncongested ? AdmissionLevel::kUncongested
-                                                                     : AdmissionLevel::kUnreservedOnly);
-  query.excluded_edges = excluded_edges;
+  PathQuery& query = complete_move_query(model_query, {index, kind}, edges, excluded_edges);
   query.leaves_congested_links = kind == SetupKind::kCongestionMove;
   if (kind == SetupKind::kReoptimization) {
     query.max_metric = describe_path(view_, query, edges).metric - 1;
@@ -258,10 +259,14 @@ bool HeadEndModel::restore_down_tunnels() {
 }
 
 bool HeadEndModel::can_ever_fit(TunnelIndex index) {
-  const ModelTunnel& tunnel = model_.get_tunnels()[index];
-  ModelQuery query(model_, index, tunnel, tunnel.partners);
-  query.get().level = AdmissionLevel::kEmptyNetwork;
-  return finder_.find_path(view_, query.get()).has_value();
+  const auto [answer, is_new] = can_ever_fit_.try_emplace(index);
+  if (is_new) {
+    const ModelTunnel& tunnel = model_.get_tunnels()[index];
+    ModelQuery query(model_, index, tunnel, tunnel.partners);
+    query.get().level = AdmissionLevel::kEmptyNetwork;
+    answer->second = finder_.find_path(view_, query.get()).has_value();
+  }
+  return answer->second;
 }
 
 bool HeadEndModel::draw_deviation() {
@@ -325,6 +330,21 @@ PathQuery& HeadEndModel::complete_query(ModelQuery& query, const ModelSetup& set
   query.get().allows_drained = get_setup_policy(setup.kind).drain_use != DrainUse::kNoDrains;
   query.get().allows_credited_drained = true;
   return query.get();
+}
+
+PathQuery& HeadEndModel::complete_move_query(ModelQuery& model_query, const ModelSetup& setup,
+                                             std::span<const EdgeIndex> present_edges,
+                                             Exclusions& excluded_edges) {
+  const SetupPolicy& policy = get_setup_policy(setup.kind);
+  if (policy.drain_use == DrainUse::kFewerDrains) {
+    excluded_edges = list_other_drained_edges(view_.get_graph(), present_edges);
+  }
+  PathQuery& query =
+      complete_query(model_query, setup,
+                     policy.admission == PathAdmission::kUncongested ? AdmissionLevel::kUncongested
+                                                                     : AdmissionLevel::kUnreservedOnly);
+  query.excluded_edges = excluded_edges;
+  return query;
 }
 
 const ModelTunnel& HeadEndModel::get_request(const ModelSetup& setup) const {

@@ -22,6 +22,9 @@ struct RunLimits {
   std::uint64_t max_effort = kMaxPredictionEffort;
   std::uint64_t max_contended_effort = kMaxPredictionEffort;
   std::uint32_t min_run_count = 4;
+  // So many runs also take place while the effort is below `max_extended_effort`.
+  std::uint32_t extended_run_count = 0;
+  std::uint64_t max_extended_effort = 0;
 };
 
 struct ModelSetup {
@@ -61,9 +64,9 @@ class HeadEndModel {
   [[nodiscard]] bool has_had_shortage() const { return has_had_shortage_ || has_contention_; }
   // The highest priority that has preempted in any run.
   [[nodiscard]] Priority get_preempting_priority() const { return preempting_priority_; }
-  // The edges on which this run has preempted, each with the highest priority that did.
-  [[nodiscard]] const std::map<EdgeIndex, Priority>& get_preemption_edges() const {
-    return preemption_edges_;
+  // The edges on which this run has preempted, each with the tunnel that did.
+  [[nodiscard]] const std::set<std::pair<EdgeIndex, TunnelIndex>>& get_preemptions() const {
+    return preemptions_;
   }
   // Every victim since the last call, also those that were down initially.
   std::vector<TunnelIndex> take_recent_victims() { return std::exchange(recent_victims_, {}); }
@@ -110,7 +113,8 @@ class HeadEndModel {
   bool relieve_congestion(TunnelIndex index);
   // Returns whether one came up. Repeating it ends, because a tunnel preempts only lower priorities.
   bool restore_down_tunnels();
-  // Whether the tunnel would have a path without any reservation and without its partners.
+  // Whether the tunnel would have a path without any reservation and without its partners. If not, it makes
+  // no further search until the next restart, so its request and the links must stay the same.
   bool can_ever_fit(TunnelIndex index);
 
  private:
@@ -118,6 +122,10 @@ class HeadEndModel {
 
   [[nodiscard]] std::uint64_t get_search_effort() const {
     return finder_.get_effort() + stale_finder_.get_effort();
+  }
+  [[nodiscard]] bool is_known_to_never_fit(TunnelIndex index) const {
+    const auto answer = can_ever_fit_.find(index);
+    return answer != can_ever_fit_.end() && !answer->second;
   }
   bool draw_deviation();
   std::uint32_t draw_exclusion_count();
@@ -133,6 +141,9 @@ class HeadEndModel {
   // Keeps the active path, or else the standby path, if a pair with it `is_acceptable`.
   std::optional<ProtectedPair> choose_pair(TunnelIndex index, PathQuery query, bool keeps_active,
                                            const std::function<bool(const ProtectedPair&)>& is_acceptable);
+  // A move off drains replaces `excluded_edges`, to which the result points.
+  PathQuery& complete_move_query(ModelQuery& model_query, const ModelSetup& setup,
+                                 std::span<const EdgeIndex> present_edges, Exclusions& excluded_edges);
   bool move_pair(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave);
   bool move_active_path(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave);
   bool move_partners(const ModelSetup& setup, AdmissionLevel level, bool avoids_drains);
@@ -160,7 +171,8 @@ class HeadEndModel {
   bool has_shortage_ = false;              // In this run, a Path has been refused, or a tunnel preempted.
   bool has_had_shortage_ = false;
   Priority preempting_priority_ = kLowestPriority;
-  std::map<EdgeIndex, Priority> preemption_edges_;
+  std::set<std::pair<EdgeIndex, TunnelIndex>> preemptions_;
+  absl::flat_hash_map<TunnelIndex, bool> can_ever_fit_;  // The answers since the last restart.
   std::vector<TunnelIndex> recent_victims_;
   std::vector<PathChange> path_changes_;
 

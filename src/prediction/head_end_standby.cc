@@ -1,11 +1,35 @@
 // The part of HeadEndModel for protected tunnels. It follows core/tunnels/path_selector_standby.cc.
 #include <algorithm>
 
-#include "core/paths/edge_filter.h"
 #include "core/paths/path_check.h"
 #include "prediction/head_end_model.h"
 
 namespace pomona {
+namespace {
+
+// Returns a pair with the tunnel's active path, or else with its standby path. A request, which enters no
+// drain, keeps both if it can.
+std::optional<ProtectedPair> complete_pair(PathFinder& finder, const BandwidthView& view,
+                                           const PathQuery& query, const ModelTunnel& tunnel,
+                                           bool keeps_active) {
+  const auto is_valid = [&](std::span<const EdgeIndex> edges) {
+    return !edges.empty() && !check_path(view, query, edges);
+  };
+  const std::vector<EdgeIndex>& kept_edges = keeps_active ? tunnel.edges : tunnel.standby_edges;
+  if (!is_valid(kept_edges)) {
+    return std::nullopt;
+  }
+  const bool keeps_both = keeps_active && !query.allows_drained && is_valid(tunnel.standby_edges);
+  const std::optional<Path> other = keeps_both ? describe_path(view, query, tunnel.standby_edges)
+                                               : find_disjoint_path(finder, view, query, kept_edges);
+  if (!other) {
+    return std::nullopt;
+  }
+  const Path kept = describe_path(view, query, kept_edges);
+  return keeps_active ? ProtectedPair{kept, *other} : ProtectedPair{*other, kept};
+}
+
+}  // namespace
 
 void HeadEndModel::release_lost_paths(TunnelIndex index, const std::function<bool(EdgeIndex)>& is_lost) {
   const ModelTunnel& tunnel = model_.get_tunnels()[index];
@@ -48,24 +72,11 @@ std::optional<ProtectedPair> HeadEndModel::choose_pair(
     TunnelIndex index, PathQuery query, bool keeps_active,
     const std::function<bool(const ProtectedPair&)>& is_acceptable) {
   const ModelTunnel& tunnel = model_.get_tunnels()[index];
-  const std::vector<EdgeIndex>& kept_edges = keeps_active ? tunnel.edges : tunnel.standby_edges;
-  const auto search_pair = [&]() -> std::optional<ProtectedPair> {
-    if (!kept_edges.empty() && !check_path(view_, query, kept_edges)) {
-      const Path kept = describe_path(view_, query, kept_edges);
-      if (keeps_active && !tunnel.standby_edges.empty() && !check_path(view_, query, tunnel.standby_edges)) {
-        if (ProtectedPair pair{kept, describe_path(view_, query, tunnel.standby_edges)};
-            is_acceptable(pair)) {
-          return pair;
-        }
-      }
-      if (const std::optional<Path> other = find_disjoint_path(finder_, view_, query, kept_edges)) {
-        if (ProtectedPair pair{keeps_active ? kept : *other, keeps_active ? *other : kept};
-            is_acceptable(pair)) {
-          return pair;
-        }
-      }
+  const auto search_pair = [&] {
+    std::optional<ProtectedPair> pair = complete_pair(finder_, view_, query, tunnel, keeps_active);
+    if (!pair || !is_acceptable(*pair)) {
+      pair = find_protected_pair(finder_, view_, query);
     }
-    std::optional<ProtectedPair> pair = find_protected_pair(finder_, view_, query);
     return pair && is_acceptable(*pair) ? pair : std::nullopt;
   };
   std::optional<ProtectedPair> pair = search_pair();
@@ -88,17 +99,11 @@ std::optional<ProtectedPair> HeadEndModel::choose_pair(
 
 bool HeadEndModel::move_pair(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave) {
   const ModelTunnel& tunnel = model_.get_tunnels()[index];
-  const SetupPolicy& policy = get_setup_policy(kind);
-  const bool leaves_drains = policy.drain_use == DrainUse::kFewerDrains;
-  const std::vector<EdgeIndex> excluded_edges =
-      leaves_drains ? list_other_drained_edges(view_.get_graph(), tunnel.list_held_edges())
-                    : std::vector(edges_to_leave.begin(), edges_to_leave.end());
+  const bool leaves_drains = get_setup_policy(kind).drain_use == DrainUse::kFewerDrains;
+  Exclusions excluded_edges(edges_to_leave.begin(), edges_to_leave.end());
   ModelQuery model_query(model_, index);
-  PathQuery& query =
-      complete_query(model_query, {index, kind},
-                     policy.admission == PathAdmission::kUncongested ? AdmissionLevel::kUncongested
-                                                                     : AdmissionLevel::kUnreservedOnly);
-  query.excluded_edges = excluded_edges;
+  const PathQuery& query =
+      complete_move_query(model_query, {index, kind}, tunnel.list_held_edges(), excluded_edges);
   const auto count_drains = [this](std::span<const EdgeIndex> edges,
                                    std::span<const EdgeIndex> standby_edges) {
     return std::pair(model_.list_drained_edges(edges).size(),

@@ -75,7 +75,7 @@ LinkDemands predict_link_demands(const NetworkModel& model, std::span<const Fail
           }
         };
         predictor.predict_failure(failures[failure_index],
-                                  {.is_nominal_only = true, .inspect_outcome = record_demands});
+                                  {.depth = PredictionDepth::kNominal, .inspect_outcome = record_demands});
       });
   return demands;
 }

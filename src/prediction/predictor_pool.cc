@@ -1,15 +1,21 @@
 #include "prediction/predictor_pool.h"
 
+#include <sched.h>
+
 #include <atomic>
 #include <mutex>
 #include <thread>
 
 namespace pomona {
 
+std::size_t count_usable_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return static_cast<std::size_t>(std::max(1, CPU_COUNT(&cores)));
+}
+
 PredictorPool::PredictorPool(const NetworkModel& model, ProgressHandler report_progress)
-    : model_(model),
-      report_progress_(std::move(report_progress)),
-      predictors_(std::max(1U, std::thread::hardware_concurrency())) {}
+    : model_(model), report_progress_(std::move(report_progress)), predictors_(count_usable_cores()) {}
 
 void PredictorPool::run_tasks(std::size_t task_count,
                               const std::function<void(CutPredictor&, std::size_t)>& run_task) {

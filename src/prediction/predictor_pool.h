@@ -8,6 +8,9 @@ namespace pomona {
 // Gets the number of finished tasks and that of all tasks. The calls come from any thread, one at a time.
 using ProgressHandler = std::function<void(std::size_t, std::size_t)>;
 
+// The cores on which this process may run.
+std::size_t count_usable_cores();
+
 class PredictorPool {
  public:
   // `model` must outlive this object. `report_progress` may be empty.

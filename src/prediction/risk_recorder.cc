@@ -9,6 +9,8 @@ namespace pomona {
 namespace {
 
 constexpr std::size_t kMaxExplainedTunnelCount = 8;
+// The losers of one run, and its preemptors, share a few cuts. Finding one visits the whole graph.
+constexpr std::size_t kMaxCutSearchCount = 32;
 
 }  // namespace
 
@@ -20,6 +22,8 @@ RiskRecorder::RiskRecorder(const NetworkModel& initial, HeadEndModel& head_ends,
 
 void RiskRecorder::record_run(std::span<const TunnelIndex> lost_tunnels) {
   ++prediction_.run_count;
+  contested_edges_.clear();
+  rivals_.clear();
   for (const TunnelIndex index : head_ends_.get_changed_tunnels()) {
     for (const EdgeIndex edge : model_.get_tunnels()[index].list_held_edges()) {
       if (!initial_.get_tunnels()[index].holds(edge)) {
@@ -35,38 +39,110 @@ void RiskRecorder::record_run(std::span<const TunnelIndex> lost_tunnels) {
 }
 
 void RiskRecorder::check_margins(std::span<const TunnelIndex> lost_tunnels) {
-  // The first has the highest priority.
-  const auto loser =
-      std::ranges::find_if(lost_tunnels, std::bind_front(&HeadEndModel::can_ever_fit, &head_ends_));
-  const std::map<EdgeIndex, Priority>& taken_edges = head_ends_.get_preemption_edges();
-  std::set<TunnelIndex> rivals;
-  for (const auto& [edge, priority] : taken_edges) {
-    std::ranges::copy_if(model_.get_tunnels_on(edge), std::inserter(rivals, rivals.end()),
-                         [&](TunnelIndex index) { return get_priority(index) > priority; });
-  }
-  if (loser != lost_tunnels.end()) {
-    std::ranges::copy_if(head_ends_.get_changed_tunnels(), std::inserter(rivals, rivals.end()),
-                         [&](TunnelIndex index) { return get_priority(index) >= get_priority(*loser); });
-  }
-  for (const TunnelIndex index : rivals) {
-    const ModelTunnel& initial = initial_.get_tunnels()[index];
-    std::vector<EdgeIndex> kept_edges = model_.get_tunnels()[index].list_held_edges();
-    if (kept_edges.empty() || initial.edges.empty() || prediction_.at_risk.contains(index)) {
+  add_preemption_cuts();
+  add_shortage_cuts(lost_tunnels);
+  for (const auto& [index, is_victim_of_watched] : rivals_) {
+    const ModelTunnel& tunnel = model_.get_tunnels()[index];
+    if (tunnel.edges.empty() || initial_.get_tunnels()[index].edges.empty() ||
+        (prediction_.at_risk.contains(index) && !is_victim_of_watched)) {
       continue;
     }
-    std::erase_if(kept_edges,
-                  [&](EdgeIndex edge) { return taken_edges.contains(edge) || !initial.holds(edge); });
-    if (lacks_margin(index, kept_edges)) {
+    const std::vector<EdgeIndex> kept_edges = list_kept_edges(index);
+    const PathQuery& query = make_query(index, kept_edges);
+    if (check_path(head_ends_.get_view(), query, tunnel.edges) &&
+        !head_ends_.get_finder().find_path(head_ends_.get_view(), query)) {
       prediction_.at_risk.try_emplace(index);
       record_bottleneck(index, kept_edges);
+      if (is_victim_of_watched) {
+        prediction_.blocked_by_watched.insert(index);
+      }
     }
   }
 }
 
-bool RiskRecorder::lacks_margin(TunnelIndex index, std::span<const EdgeIndex> kept_edges) {
-  const PathQuery& query = make_query(index, kept_edges);
-  return check_path(head_ends_.get_view(), query, model_.get_tunnels()[index].edges) &&
-         !head_ends_.get_finder().find_path(head_ends_.get_view(), query);
+// With another timing, a tunnel preempts on another link of the cut that it could not cross otherwise.
+void RiskRecorder::add_preemption_cuts() {
+  std::set<TunnelIndex> preemptors;
+  for (const auto& [edge, index] : head_ends_.get_preemptions()) {
+    std::vector<EdgeIndex> cut{edge};
+    const bool is_watched = std::ranges::count(watched_tunnels_, index) > 0;
+    if ((preemptors.size() < kMaxCutSearchCount || is_watched) && preemptors.insert(index).second) {
+      PathQuery& query = make_query(index, list_kept_edges(index));
+      query.level = AdmissionLevel::kUnreservedOnly;
+      std::ranges::copy(list_obstacles(head_ends_.get_view(), query), std::back_inserter(cut));
+    }
+    for (const EdgeIndex cut_edge : cut) {
+      contested_edges_[cut_edge].is_preempted = true;
+      for (const TunnelIndex other : model_.get_tunnels_on(cut_edge)) {
+        if (get_priority(other) > get_priority(index)) {
+          rivals_[other] |= is_watched;
+        }
+      }
+    }
+  }
+}
+
+// With another timing, the losers take the bandwidth that is left on their cuts.
+void RiskRecorder::add_shortage_cuts(std::span<const TunnelIndex> lost_tunnels) {
+  Mbps lost_mbps = 0;
+  std::vector<std::pair<Priority, std::vector<EdgeIndex>>> cuts;
+  for (const TunnelIndex index : lost_tunnels) {
+    if (!head_ends_.can_ever_fit(index)) {
+      continue;
+    }
+    if (cuts.size() < kMaxCutSearchCount) {
+      std::vector<EdgeIndex> cut = list_obstacles(head_ends_.get_view(), make_query(index, {}));
+      std::erase_if(cut, [this](EdgeIndex edge) {
+        return !model_.get_graph().get_edge(edge).is_usable || head_ends_.get_view().is_avoided(edge);
+      });
+      if (std::ranges::none_of(cut, std::bind_front(&RiskRecorder::could_have_won, this, index))) {
+        continue;
+      }
+      cuts.emplace_back(get_priority(index), std::move(cut));
+    }
+    lost_mbps += model_.get_tunnels()[index].view->spec.bandwidth_mbps;
+  }
+  for (const auto& [priority, cut] : cuts) {
+    Mbps spare_mbps = -lost_mbps;
+    for (const EdgeIndex edge : cut) {
+      spare_mbps += head_ends_.get_view().get_unreserved_mbps(edge, priority);
+    }
+    for (const EdgeIndex edge : cut) {
+      ContestedEdge& contested = contested_edges_[edge];
+      contested.losing_priority = std::min(contested.losing_priority, priority);
+      contested.spare_mbps = std::min(contested.spare_mbps, spare_mbps / std::ssize(cut));
+    }
+  }
+  if (!cuts.empty()) {  // The first loser has the highest priority.
+    for (const TunnelIndex index : head_ends_.get_changed_tunnels()) {
+      if (get_priority(index) >= cuts.front().first) {
+        rivals_.try_emplace(index);
+      }
+    }
+  }
+}
+
+bool RiskRecorder::could_have_won(TunnelIndex index, EdgeIndex edge) const {
+  const TunnelSpec& spec = model_.get_tunnels()[index].view->spec;
+  Mbps available_mbps = initial_.get_graph().get_details(edge).unreserved_mbps[spec.priority];
+  for (const TunnelIndex other : initial_.get_tunnels_on(edge)) {
+    if (get_priority(other) <= spec.priority && head_ends_.get_changed_tunnels().contains(other)) {
+      available_mbps += initial_.get_tunnels()[other].view->spec.bandwidth_mbps;
+    }
+  }
+  return available_mbps >= spec.bandwidth_mbps;
+}
+
+// A tunnel that is not repaired releases even the edges that its new path has again.
+std::vector<EdgeIndex> RiskRecorder::list_kept_edges(TunnelIndex index) const {
+  const bool has_changed = head_ends_.get_changed_tunnels().contains(index);
+  std::vector<EdgeIndex> edges = model_.get_tunnels()[index].list_held_edges();
+  std::erase_if(edges, [&](EdgeIndex edge) {
+    const auto contested = contested_edges_.find(edge);
+    return !initial_.get_tunnels()[index].holds(edge) ||
+           (contested != contested_edges_.end() && (has_changed || contested->second.is_preempted));
+  });
+  return edges;
 }
 
 // A watched tunnel is in the way if unlimited bandwidth on its links would give the tunnel a path.
@@ -81,7 +157,7 @@ void RiskRecorder::record_bottleneck(TunnelIndex index, std::span<const EdgeInde
     }
   }
   const bool is_blocked =
-      credited_edges.size() > kept_edges.size() &&
+      credited_edges.size() > kept_edges.size() && head_ends_.can_ever_fit(index) &&
       head_ends_.get_finder().find_path(head_ends_.get_view(), make_query(index, credited_edges));
   if (is_blocked) {
     prediction_.blocked_by_watched.insert(index);
@@ -102,6 +178,14 @@ PathQuery& RiskRecorder::make_query(TunnelIndex index, std::span<const EdgeIndex
   }
   query.credits = credits_;
   query.level = AdmissionLevel::kPreempt;
+  excluded_edges_.clear();
+  for (const auto& [edge, contested] : contested_edges_) {
+    if (query.priority >= contested.losing_priority && query.bandwidth_mbps > contested.spare_mbps &&
+        std::ranges::count(credited_edges, edge) == 0) {
+      excluded_edges_.push_back(edge);
+    }
+  }
+  query.excluded_edges = excluded_edges_;
   return query;
 }
 

@@ -7,6 +7,10 @@
 namespace pomona {
 namespace {
 
+// In a network with so many failures, those far from a sale get no random runs, which take two thirds of the
+// time: see journal/planning.md.
+constexpr std::size_t kMinScreenedFailureCount = 256;
+
 // A tunnel that is at risk without the sale is exposed if the sale shares its bottleneck. Few runs differ by
 // chance, so they show that a sale harms a tunnel elsewhere only if the nominal run does.
 bool is_exposed(TunnelIndex index, const FailurePrediction& with_sale,
@@ -73,10 +77,11 @@ std::optional<Sale> SalePredictor::place_sale(std::vector<TunnelView> views, boo
     const auto is_admissible = [&](std::span<const EdgeIndex> path) {
       return !path.empty() && !check_path(head_ends_.get_view(), query.get(), path);
     };
-    if (!(is_admissible(edges) && (!request.is_protected() || is_admissible(standby_edges)) &&
-          head_ends_.signal_paths(setup, edges, standby_edges, may_preempt)) &&
-        !head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly) &&
-        !(may_preempt && head_ends_.set_up_path(setup, level))) {
+    const bool has_paths = is_admissible(edges) && (!request.is_protected() || is_admissible(standby_edges));
+    const bool is_placed = (has_paths && head_ends_.signal_paths(setup, edges, standby_edges, may_preempt)) ||
+                           head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly) ||
+                           (may_preempt && head_ends_.set_up_path(setup, level));
+    if (!is_placed) {
       return std::nullopt;
     }
   }
@@ -131,7 +136,8 @@ std::optional<std::size_t> SalePredictor::find_exposing_failure(const Sale& sale
       FailurePrediction prediction = predict_with_sale(predictor, sale, index, /*stops_early=*/true);
       exposed_counts[position] = describe_exposure(predictor, sale, index, prediction).tunnels.size();
       records_[index] = {exposed_counts[position] == 0, std::move(prediction.is_edge_used),
-                         is_hit(sale, failures_[index])};
+                         is_hit(sale, failures_[index]),
+                         records_[index].has_exposed || exposed_counts[position] > 0};
     });
     if (const auto worst = std::ranges::max_element(exposed_counts);
         worst != exposed_counts.end() && *worst > 0) {
@@ -180,9 +186,25 @@ FailurePrediction SalePredictor::predict_with_sale(CutPredictor& predictor, cons
                                         is_exposed(index, prediction, baseline.prediction)));
            });
   };
-  return predictor.predict_failure(
-      failures_[failure_index],
-      {.is_conclusive = has_exposure, .assignments = sale.assignments, .watched_tunnels = sale.tunnels});
+  const Failure& failure = failures_[failure_index];
+  // The failure of one of its ends releases the sale.
+  if (const TunnelView& view = sale.views->front();
+      sale.victims.empty() &&
+      (failure.routers.contains(view.head_end) || failure.routers.contains(view.spec.tail_end))) {
+    return {.is_edge_used = std::vector<bool>(model_.get_graph().get_edges().size())};
+  }
+  PredictionOptions options{PredictionDepth::kOrdered, {}, has_exposure, sale.assignments, sale.tunnels};
+  const bool has_exposed = records_[failure_index].has_exposed;
+  if (failures_.size() >= kMinScreenedFailureCount && !has_exposed && !is_hit(sale, failure)) {
+    if (FailurePrediction prediction = predictor.predict_failure(failure, options);
+        prediction.at_risk.empty() && !prediction.has_race &&
+        !has_edge(sale, [&](EdgeIndex edge) { return prediction.is_edge_used[edge]; })) {
+      return prediction;
+    }
+  }
+  // A search that takes the largest amount that passes would otherwise find the luckiest runs.
+  options.depth = has_exposed ? PredictionDepth::kThorough : PredictionDepth::kNormal;
+  return predictor.predict_failure(failure, options);
 }
 
 Exposure SalePredictor::describe_exposure(CutPredictor& predictor, const Sale& sale,

@@ -53,6 +53,7 @@ class SalePredictor {
     std::optional<bool> is_safe;
     std::vector<bool> is_edge_used;
     bool has_hit_sale = false;
+    bool has_exposed = false;  // After any sale.
   };
 
   [[nodiscard]] bool is_hit(const Sale& sale, const Failure& failure) const;

@@ -107,7 +107,8 @@ def test_plan_adds_tunnels_and_refuses_bad_input(backup, tmp_path):
     table.write_text("name,head_end,tail_end,bandwidth\norder,r3,r9,2G\n")
     for arguments, message in [(["--add", table], "r9"), (["--topology", table], "orders.csv"),
                                (["--fail-router", "r9"], 'no router "r9"'), (["--assume-down", "r9"], "r9"),
-                               (["--growth", "-100"], "-99"), (["--growth", "nan"], "--growth"), ([], "--cut")]:
+                               (["--growth", "-100"], "-99"), (["--growth", "nan"], "--growth"),
+                               ([], "--cut")]:
         assert message in run_pomona("plan", "--backup", backup, *arguments, expected_status=2).stderr
     assert "backup" in run_pomona("plan", "--backup", tmp_path, "--by-link", expected_status=2).stderr
     for ends in [("r0", "r9"), ("r0", "r0"), ("r0", "r1", "--priority", 8)]:

@@ -46,7 +46,7 @@ Json describe_exposures(SalePredictor& predictor, const Sale& sale) {
   return rows;
 }
 
-Json predict_effects(Application& application, std::vector<TunnelView> directions, bool must_survive,
+Json predict_effects(Application& application, const std::vector<TunnelView>& directions, bool must_survive,
                      RouterErrors& unanswered) {
   ReportedNetwork state = read_live_network(application, unanswered);
   if (!unanswered.empty()) {
@@ -56,7 +56,7 @@ Json predict_effects(Application& application, std::vector<TunnelView> direction
   std::ranges::transform(directions, std::back_inserter(names),
                          [](const TunnelView& view) { return TunnelName{view.head_end, view.name}; });
   SalePredictor predictor(state, names, make_progress_printer());
-  const std::optional<Sale> sale = predictor.place_sale(std::move(directions), /*may_preempt=*/true);
+  const std::optional<Sale> sale = predictor.place_sale(directions, /*may_preempt=*/true);
   if (!sale) {
     throw CliError(
         ExitStatus::kFailed,
@@ -113,9 +113,11 @@ ExitStatus preview_addition(Application& application, std::vector<TunnelView> di
   Json document =
       previews.size() == 1 ? previews[0] : Json{{"forward", previews[0]}, {"reverse", previews[1]}};
   RouterErrors unanswered;
-  document.update(must_survive || needs_preemption
-                      ? predict_effects(application, std::move(directions), must_survive, unanswered)
-                      : Json{{"victims", Json::array()}});
+  document["victims"] = Json::array();
+  if (must_survive || needs_preemption) {
+    const Json effects = predict_effects(application, directions, must_survive, unanswered);
+    document.update(effects);
+  }
   const bool is_unsafe = !document.value("survives", true);
   // The head-end's answer is complete without the other routers, which only name the victims.
   print_answers(application, std::move(document), unanswered, print_previews);

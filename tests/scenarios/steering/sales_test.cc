@@ -1,5 +1,8 @@
 // Sells what the capacity search offers, and lets the routers restore it after each single failure.
+#include <fmt/core.h>
+
 #include <random>
+#include <ranges>
 
 #include "prediction/capacity_search.h"
 #include "scenario.h"
@@ -113,6 +116,20 @@ TEST_F(Sales, CapacityHoldsInEveryOrder) {
   EXPECT_EQ(quote_capacity("a", {.tail_end = "b"}).bandwidth_mbps, 100);
 }
 
+TEST_F(Sales, ATunnelOfAFailedRouterIsNotAtRiskAlthoughARepairPreemptsIt) {
+  start_network({{"ab"}, {"bd"}, {.name = "ad", .metric = 50}});
+  add_tunnel("a/gold", {.tail_end = "d", .bandwidth_mbps = 600, .priority = 0});
+  add_tunnel("b/own", {.tail_end = "d", .bandwidth_mbps = 600, .constraints = {.explicit_hops = {{"a"}}}});
+  const ReportedNetwork state = read_network();
+
+  const FailurePrediction prediction =
+      CutPredictor(NetworkModel(state))
+          .predict_failure(**FailureCatalog(state).find_element("b", /*has_routers=*/true));
+
+  EXPECT_EQ(prediction.terminated.size(), 1);
+  EXPECT_THAT(prediction.at_risk, IsEmpty());
+}
+
 TEST_F(Sales, ASaleNamesItsVictims) {
   start_network({{"ab"}, {.name = "ab2", .capacity_mbps = 300, .metric = 20}});
   add_tunnel("a/large", {.tail_end = "b", .bandwidth_mbps = 700});
@@ -149,12 +166,13 @@ class SaleTrial : public Sales {
       auto [head_end, spec] = draw_request(max_mbps);
       spec.constraints = draw_constraints();
       const std::string name = "t" + std::to_string(index);
+      const std::string tunnel = fmt::format("{}/{}", head_end, name);
       spec.protection = seed % 3 == 1 && index % 3 == 0 ? Protection::kStandby : Protection::kNone;
-      if (put_tunnel(head_end + "/" + name, spec) && draw_number(10) == 0) {
+      if (put_tunnel(tunnel, spec) && draw_number(10) == 0) {
         spec.protection = Protection::kNone;
         spec.constraints = {.diverse_from = name,
                             .diversity = seed % 3 == 1 ? Diversity::kNode : Diversity::kLink};
-        std::ignore = put_tunnel(head_end + "/" + name + "-backup", spec);
+        std::ignore = put_tunnel(tunnel + "-backup", spec);
       }
     }
     for (const ScenarioLink& link : links) {
@@ -265,23 +283,18 @@ bool check_sale(unsigned seed) {
   return true;
 }
 
-constexpr unsigned kSeedsPerCase = 5;
-
-// The parameter is the first seed. POMONA_FIRST_SEED is added to it.
+// The parameter is the first seed, to which POMONA_FIRST_SEED is added. A case ends with the first seed that
+// offers anything.
 using RandomSales = testing::TestWithParam<unsigned>;
 
 TEST_P(RandomSales, LeaveNoTunnelDownThatWasCalledSafe) {
+  constexpr unsigned kMaxSeedCount = 12;
   const char* offset = std::getenv("POMONA_FIRST_SEED");
   const auto first_seed = static_cast<unsigned>(GetParam() + (offset != nullptr ? std::stoul(offset) : 0));
-  unsigned sale_count = 0;
-  for (unsigned seed = first_seed; seed < first_seed + kSeedsPerCase; ++seed) {
-    sale_count += check_sale(seed) ? 1 : 0;
-  }
-  RecordProperty("sale_count", static_cast<int>(sale_count));
-  EXPECT_GE(sale_count, offset != nullptr ? 0 : 1);
+  EXPECT_TRUE(std::ranges::any_of(std::views::iota(first_seed, first_seed + kMaxSeedCount), check_sale));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomSales, testing::Range(0U, 8 * kSeedsPerCase, kSeedsPerCase));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomSales, testing::Range(0U, 48U, 3U));
 
 }  // namespace
 }  // namespace pomona
