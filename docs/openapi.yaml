@@ -843,7 +843,7 @@ components:
         standby_path: {$ref: "#/components/schemas/Names", description: Empty unless it can take over at once.}
         standby_delay_us: {type: integer}
         standby_reason: {$ref: "#/components/schemas/Reason", description: Why a protected tunnel that is up has no standby path.}
-        achieved_diversity: {enum: [link, node, null], description: "From the tunnel in diverse_from, while both are up."}
+        achieved_diversity: {enum: [link, node, null], description: "From the tunnel in diverse_from, while both are up. Standby paths count."}
         history:
           type: array
           description: Oldest first, and bounded. Lists leave it empty.

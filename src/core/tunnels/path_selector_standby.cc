@@ -91,7 +91,12 @@ std::optional<EdgeList> PathSelector::search_counterpart(const Setup& setup, con
   const BandwidthView& view = ted_.get_bandwidth();
   EdgeList suggestion = setup.is_request() ? get_edges_or_none(setup.tunnel->find_standby())
                                            : ted_.resolve_route(table_.get_own_id(), setup.suggested_route);
-  if (!check_path(view, query, suggestion) &&
+  // The database can be stale, so the link owners judge the first attempt on a saved path.
+  PathQuery suggestion_query = query;
+  if (setup.kind == SetupKind::kStandbyBuild && setup.trace.attempt_count == 0) {
+    suggestion_query.level = AdmissionLevel::kIgnoreBandwidth;
+  }
+  if (!check_path(view, suggestion_query, suggestion) &&
       assess_diversity(view.get_graph(), kept_edges, suggestion) == Diversity::kNode) {
     return suggestion;
   }

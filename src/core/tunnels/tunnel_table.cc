@@ -11,6 +11,20 @@ namespace {
 
 constexpr std::size_t kMaxUnindexedTunnels = 512;
 
+// Compares the active and the standby LSP of `tunnel` with those of `partner`. Both tunnels are up.
+std::optional<Diversity> assess_least_diversity(const Graph& graph, const Tunnel& tunnel,
+                                                const Tunnel& partner) {
+  std::optional<Diversity> least = Diversity::kNode;
+  for (const Lsp* lsp : {tunnel.find_lsp(LspRole::kActive), tunnel.find_lsp(LspRole::kStandby)}) {
+    for (const Lsp* other : {partner.find_lsp(LspRole::kActive), partner.find_lsp(LspRole::kStandby)}) {
+      if (lsp != nullptr && other != nullptr) {
+        least = std::min(least, assess_diversity(graph, lsp->edges, other->edges));
+      }
+    }
+  }
+  return least;
+}
+
 }  // namespace
 
 TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const TeDatabase& ted)
@@ -254,8 +268,7 @@ TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) c
   view.standby_reason = tunnel.make_standby_reason();
   if (const Tunnel* partner = tunnel.saved->diverse_from ? find(*tunnel.saved->diverse_from) : nullptr;
       partner != nullptr && partner->is_up() && tunnel.is_up()) {
-    view.achieved_diversity =
-        assess_diversity(ted_.get_graph(), tunnel.active->edges, partner->active->edges);
+    view.achieved_diversity = assess_least_diversity(ted_.get_graph(), tunnel, *partner);
   }
   if (includes_history) {
     view.history = make_history(tunnel.transitions);

@@ -294,6 +294,36 @@ TEST_F(StandbyPath, BackupAndCrashReturnToBothPaths) {
   EXPECT_THAT(build->standby_path, ElementsAre("ae", "ed"));
 }
 
+TEST_F(StandbyPath, RestoreTriesTheSavedStandbyDespiteAStaleDatabase) {
+  start_three_paths();
+  add_tunnel("e/full", {.tail_end = "d", .bandwidth_mbps = 800});
+  wait_for_convergence();
+  ASSERT_TRUE(delete_tunnel("e/full"));
+  const RestoreOptions restore{.path = {"ab", "bd"}, .standby_path = LinkNames{"ae", "ed"}};
+  ASSERT_TRUE(run_command("a", PutTunnel{"t", make_protected_spec(500), std::nullopt, restore}));
+  run_for(2s);
+  EXPECT_EQ(get_paths(), "ab bd | ae ed");
+}
+
+TEST_F(StandbyPath, RestoreSearchesIfTheSavedStandbyIsFull) {
+  start_three_paths();
+  add_tunnel("c/full", {.tail_end = "d", .bandwidth_mbps = 950});
+  wait_for_convergence();
+  const RestoreOptions restore{.path = {"ab", "bd"}, .standby_path = LinkNames{"ac", "cd"}};
+  ASSERT_TRUE(run_command("a", PutTunnel{"t", make_protected_spec(), std::nullopt, restore}));
+  run_for(2s);
+  EXPECT_EQ(get_paths(), "ab bd | ae ed");
+}
+
+TEST_F(StandbyPath, CountsForTheAchievedDiversity) {
+  start_network({{"ab"}, {"bd"}, {"ac", 1000, 20}, {"cd", 1000, 20}, {"ac2", 1000, 30}, {"cd2", 1000, 30}});
+  add_tunnel("a/t", make_protected_spec());
+  add_tunnel("a/u", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "t"}});
+  ASSERT_EQ(get_paths(), "ab bd | ac cd");
+  ASSERT_THAT(get_path("a/u"), ElementsAre("ac2", "cd2"));
+  EXPECT_EQ(get_tunnel("a/u").achieved_diversity, Diversity::kLink);
+}
+
 TEST_F(StandbyPath, PartnerAvoidsBothPaths) {
   start_three_paths();
   add_tunnel("a/t", make_protected_spec());
