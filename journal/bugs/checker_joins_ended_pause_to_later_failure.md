@@ -1,0 +1,8 @@
+# checker_joins_ended_pause_to_later_failure
+Status: open
+- **Found by:** `pomona sim explore`, in one of the 2,000 seeds from 19500000: 19500005.
+- **Symptom:** "P3: the standby path of r4/t5 is reported up with 1000 Mbit/s, but r7_r0_7 from r0 reserves 0 Mbit/s for it".
+- **Cause:** By the trace and the checker's code. The transit router r0 pauses from 67.32 to 67.95 s, and loses no adjacency. The tail-end pauses at 67.74 s, and two links of the path are cut at 68.07 and 68.80 s.
+  r0 releases the hop at 69.545 s, and the head-end reports the loss 1 ms later. That is 1.8 s after the first fault that lasted. But the faults overlap, so `PathChecker::find_defect` counts the 2 s for a missing reservation from r0's pause.
+- **Untried:** Moving `broken_since` to the earliest remaining defect when a pause ends without a loss.
+- **Test:** `tests/known_issues/scripts/checker_joins_ended_pause_to_later_failure.py`.
