@@ -62,3 +62,6 @@ With the notices, `lab run workloads/pomona-600` again, one run each beside buil
 
 In the second run, routers waited 70 ms for a core, so nearly every tick also sent notices, and the threads beside the loop took 0.65 cores. The timeout of a notice now grows with the timers that a late router announces.
 No run with the default timers had as much steal time, so the two are not compared.
+
+**So the defaults stay.** A false loss has no exception, and the second run had them. Shorter defaults would also double the keepalives, which a saturated machine lacks the CPU time for, and end an adjacency
+behind any sudden queue of 140 ms. Links through a TCP proxy get no notice. A default that follows the round trip would have to exclude all these cases, and was not built.

@@ -305,3 +305,17 @@ After datagram keepalives, the violations on 4 cores had one main cause. A lag l
 | Early keepalives 20 ms apart, instead of 50; 100 ms apart | 8, with over 12,000 violations each or without an end; 8, none of which ended |
 
 A tick ends a batch, so advanced ticks shortened the batches when they mattered most. The simulated wake-up of that test costs as much as a tick's frames. A real one costs a fifth, and the real effect of this step was not measured.
+
+Real runs, one each, beside builds. The whole of `pomona-600` had its driver on the same 4 cores. Neither row has the last step, or the renewed repair window.
+
+| | Violations | Adjacencies lost | Signaled cuts, p99 in ms | Burst, s |
+| --- | --- | --- | --- | --- |
+| `ca65520a` | At least 5,476, and no report after 240 s | | | |
+| With the three changes | 13 | 0 | 474; 1,148 | 6.7 |
+
+**What stands in the way.** No run had a quiet machine, and this one had up to 38% of steal time.
+
+- The listed violations are late down events. The silent cut met extended leases, so 3,300 tunnels expired by their evidence, and some head-ends reported that after more than the 100 ms that P3 leaves them.
+  Expiring earlier on a late router would take that time from the slack of working tunnels. It could be limited to evidence that has stopped advancing.
+- The second cut is slow from its median on (720 ms against 97). It follows a repair by 8 s, so probably the routers still batch for its moves and plans, and a repair meets a sleeping router at each hop.
+- An idle tick costs about 300 µs on that machine, for 1.1 cores. The profile is flat: own code 38%, of which the ages are a quarter, the kernel 36%, libc 15% and OpenSSL 12%. Only fewer datagrams would halve that.

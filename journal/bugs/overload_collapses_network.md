@@ -1,5 +1,5 @@
 # overload_collapses_network
-Status: open. The last two runs on 4 cores, of a shortened workload, had 0 and 58 violations, lost no adjacency and finished their audits. [overload.md](../overload.md#removing-one-measure-at-a-time) has them and the present policy. The text below describes earlier ones.
+Status: open. The last run on 4 cores lost no adjacency, finished its audit, and had 13 violations. [overload.md](../overload.md#evidence-as-the-load) has it and the present policy. The text below describes earlier ones.
 - **Found by:** a tester, a model.
 - **Symptom:** Of three runs of `pomona-600` on 4 cores, two lost adjacencies without a fault and ended with different databases. It begins in the initial load, with working tunnels that read `unconfirmed`.
 - **Cause:** Five things fed the overload.

@@ -1,4 +1,6 @@
 // Keepalives over links that lose, duplicate, reorder or block datagrams, and the timers of each link.
+#include <gtest/gtest-spi.h>
+
 #include "core/wire/frame.pb.h"
 #include "scenario.h"
 
@@ -132,6 +134,23 @@ TEST_F(Keepalives, FirewallAfterALongQueueEndsNoAdjacency) {
   }
 
   EXPECT_EQ(get_loss_count(), 0);
+}
+
+// Expected to fail: see journal/bugs/queue_after_lost_datagrams_ends_adjacency.md.
+TEST_F(Keepalives, QueueAfterLostDatagramsEndsNoAdjacency) {
+  allow_violations("the lease expired");
+  start_network({{"ab"}});
+
+  for (int round = 0; round < 210; ++round) {
+    get_network().set_link_conditions("ab", {.datagram_loss = 1});
+    run_for(100ms + round * 2ms);
+    get_network().set_link_conditions("ab", {.queueing_delay = 249ms});
+    run_for(480ms);
+    get_network().set_link_conditions("ab", {});
+    run_for(11s);
+  }
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_loss_count(), 0), "get_loss_count");
 }
 
 TEST_F(Keepalives, FirewallTakesNoTunnelOfALongPathDown) {
