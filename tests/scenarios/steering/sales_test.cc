@@ -295,6 +295,8 @@ TEST_P(RandomSales, LeaveNoTunnelDownThatWasCalledSafe) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSales, testing::Range(0U, 48U, 3U));
+// Only these seeds have protected tunnels and node diversity.
+INSTANTIATE_TEST_SUITE_P(ProtectedSeeds, RandomSales, testing::Range(1U, 40U, 3U));
 
 }  // namespace
 }  // namespace pomona
