@@ -133,13 +133,18 @@ bool RiskRecorder::could_have_won(TunnelIndex index, EdgeIndex edge) const {
   return available_mbps >= spec.bandwidth_mbps;
 }
 
-// A tunnel that is not repaired releases even the edges that its new path has again.
+// A tunnel that is not repaired releases even the edges that its new path has again. A protected one releases
+// no LSP that remains or becomes its active one.
 std::vector<EdgeIndex> RiskRecorder::list_kept_edges(TunnelIndex index) const {
-  const bool has_changed = head_ends_.get_changed_tunnels().contains(index);
-  std::vector<EdgeIndex> edges = model_.get_tunnels()[index].list_held_edges();
+  const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  const ModelTunnel& initial = initial_.get_tunnels()[index];
+  const bool keeps_lsp = tunnel.is_protected() && !tunnel.edges.empty() &&
+                         (tunnel.edges == initial.edges || tunnel.edges == initial.standby_edges);
+  const bool has_changed = head_ends_.get_changed_tunnels().contains(index) && !keeps_lsp;
+  std::vector<EdgeIndex> edges = tunnel.list_held_edges();
   std::erase_if(edges, [&](EdgeIndex edge) {
     const auto contested = contested_edges_.find(edge);
-    return !initial_.get_tunnels()[index].holds(edge) ||
+    return !initial.holds(edge) ||
            (contested != contested_edges_.end() && (has_changed || contested->second.is_preempted));
   });
   return edges;

@@ -78,6 +78,29 @@ class Predictions : public Scenario {
   }
 };
 
+TEST_F(Predictions, LossOfTheStandbyPutsNoProtectedTunnelAtRisk) {
+  start_network({{"xa"},
+                 {"ab"},
+                 {"bz"},
+                 {"ac", 1000, 20},
+                 {"cz", 1000, 20},
+                 {"ad", 1000, 30},
+                 {"dz", 1000, 30},
+                 {"ae", 1000, 40},
+                 {"ez", 1000, 40}});
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 600, .protection = Protection::kStandby});
+  wait_for_convergence();
+  add_tunnel("x/u", {.tail_end = "z", .bandwidth_mbps = 600});
+  wait_for_convergence();
+  const ReportedNetwork state = read_state();
+  const NetworkModel model(state);
+  for (const std::string link : {"bz", "cz"}) {
+    const CutPrediction prediction = predict_cut(model, {link, "dz"});
+    EXPECT_FALSE(prediction.at_risk.contains(model.find_tunnel("a", "p").value())) << link;
+    EXPECT_TRUE(prediction.at_risk.contains(model.find_tunnel("x", "u").value())) << link;
+  }
+}
+
 TEST_F(Predictions, CutNamesTheVictimAndNotThePreemptor) {
   start_network(make_diamond());
   add_gold_and_bronze();
