@@ -238,7 +238,7 @@ bool HeadEndModel::move_active_path(TunnelIndex index, SetupKind kind,
   if (kind == SetupKind::kReoptimization) {
     query.max_metric = describe_path(view_, query, edges).metric - 1;
   }
-  const std::optional<Path> path = choose_path(index, query);
+  const std::optional<Path> path = choose_path(index, query, may_spread_retries({index, kind}, query));
   return path &&
          (!leaves_drains ||
           model_.list_drained_edges(path->edges).size() < model_.list_drained_edges(edges).size()) &&
@@ -364,6 +364,19 @@ bool HeadEndModel::may_take_detour(const ModelSetup& setup) const {
              : get_setup_policy(setup.kind).detour_use == DetourUse::kDetour && !tunnel.is_head_end_routed();
 }
 
+// Whether links may have refused the setup, so that its search has random costs (is_racing in
+// core/tunnels/path_selector.cc). In a preempting search, those choose the victims too.
+bool HeadEndModel::may_spread_retries(const ModelSetup& setup, PathQuery query) {
+  if (deviation_probability_ == 0 || (get_setup_policy(setup.kind).work_class == WorkClass::kMove &&
+                                      setup.kind != SetupKind::kReoptimization)) {
+    return false;
+  }
+  // Before it preempts, a head-end tries the unreserved paths of its stale database.
+  const bool may_preempt =
+      std::exchange(query.level, AdmissionLevel::kUnreservedOnly) == AdmissionLevel::kPreempt;
+  return has_shortage_ || (may_preempt && stale_finder_.find_path(stale_view_, query));
+}
+
 bool HeadEndModel::signal_suggestion(const ModelSetup& setup, std::span<const EdgeIndex> edges,
                                      bool allows_drained) {
   ModelQuery query(model_, setup.index, get_request(setup));
@@ -385,10 +398,11 @@ bool HeadEndModel::set_up_path(const ModelSetup& setup, AdmissionLevel level, bo
     return set_up_pair(setup, level);
   }
   const bool may_preempt = level == AdmissionLevel::kPreempt;
-  const bool allows_detour = !may_preempt && may_take_detour(setup);
   ModelQuery query(model_, setup.index, get_request(setup));
-  const std::optional<Path> path =
-      choose_path(setup.index, complete_query(query, setup, level), allows_detour);
+  complete_query(query, setup, level);
+  const bool allows_detour =
+      (!may_preempt && may_take_detour(setup)) || may_spread_retries(setup, query.get());
+  const std::optional<Path> path = choose_path(setup.index, query.get(), allows_detour);
   if (!path) {
     return may_move_partners && move_partners(setup, level, /*avoids_drains=*/false);
   }

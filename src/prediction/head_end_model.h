@@ -130,10 +130,11 @@ class HeadEndModel {
   bool draw_deviation();
   std::uint32_t draw_exclusion_count();
   void exclude_random_edge(std::span<const EdgeIndex> edges, Exclusions& exclusions, PathQuery& query);
-  std::optional<Path> choose_path(TunnelIndex index, PathQuery query, bool allows_detour = false);
+  std::optional<Path> choose_path(TunnelIndex index, PathQuery query, bool allows_detour);
   void credit_released_path(TunnelIndex index, ModelQuery& query);
   [[nodiscard]] const ModelTunnel& get_request(const ModelSetup& setup) const;
   [[nodiscard]] bool may_take_detour(const ModelSetup& setup) const;
+  bool may_spread_retries(const ModelSetup& setup, PathQuery query);
   [[nodiscard]] std::size_t get_max_run_count() const;
   void record_shortage() { has_shortage_ = has_had_shortage_ = true; }
   [[nodiscard]] bool needs_pair(const ModelSetup& setup) const;
