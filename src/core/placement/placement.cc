@@ -30,6 +30,9 @@ constexpr double kMaxSharedStretch = 0.5;
 // A late repair that also takes this long searches for a faster bypass. It is a quarter of the 50 ms that
 // carriers ask for.
 constexpr Duration kMaxSharedRepairTime = std::chrono::microseconds(12'500);
+// A search of this many expansions has gone around full links, and one in a narrow window would cost as much.
+// So that follows only for a repair that takes over kMaxSharedRepairTime. See journal/plans-in-a-shortage.md.
+constexpr std::uint64_t kMaxLocalExpansionCount = 100;
 // A smaller plan costs little, and so has the best bypasses.
 constexpr std::size_t kMinSharingTunnelCount = 32;
 // The mean metrics, the target time and the pool's first bypasses come from about this many tunnels.
@@ -432,6 +435,7 @@ std::optional<Placement::SearchedBypass> Placement::search_bypass(const PlannedT
 std::optional<Placement::SearchedBypass> Placement::choose_bypass(const PlannedTunnel& tunnel, LostRange lost,
                                                                   BypassFinder find_in_window) const {
   const std::span<const EdgeIndex> path = tunnel.current_edges;
+  const std::uint64_t first_expansion = finder_.get_expansion_count();
   std::optional<Bypass> chosen = lost.end > 0 ? find_in_window({}) : std::nullopt;
   if (!chosen) {
     return std::nullopt;
@@ -443,6 +447,10 @@ std::optional<Placement::SearchedBypass> Placement::choose_bypass(const PlannedT
   const double best_metric = weigh_metric(tunnel, unweighted_best_metric);
   for (const BypassWindow window : kNarrowWindows) {
     const Duration time = predict_repair_time(graph_, path, lost, *chosen);
+    if (time <= kMaxSharedRepairTime &&
+        finder_.get_expansion_count() > first_expansion + kMaxLocalExpansionCount) {
+      break;
+    }
     const bool is_late = time > target_time_;
     if (is_within(*chosen, lost, window) || (!is_late && window.upstream_edge_count == kMaxHopCount)) {
       continue;
