@@ -60,3 +60,25 @@ On `-overloaded` the restorations' attempts fell from 10,100 to 6,700, and the i
 Received signaling is charged to a slice, so a head-end beside a failure had none left: it took **one** lost tunnel down in each slice, and searched for none until all were down. On a saturated machine its slices were 30 to 200 ms apart.
 That explains the violations of P3 after a site and a conduit on 16 busy cores. The tunnels already *read* down, but their events came up to 1.5 s late. In one further case that was read, the report was in a slice that began in time, and the router's next slice came 190 ms later.
 So 200 tunnels now go down in each slice, and restorations have 2 ms of their own. The same failures on 32 quiet cores then broke no promise, in one run.
+
+## The cleanup after a cut
+
+The moves that shorten repaired paths race too. After a quiet cut on `-tight` they made 13,400 attempts for 2,670 moves. With the random costs they make 6,700 for 2,530, and the metric ratio after 10 s is 1.02 either way.
+Ending a move after two refusals took 5,000 attempts for only 1,740 moves, and was not adopted. Each figure is one run on 32 quiet cores.
+
+## The initial load
+
+The guard compares it with `6818647`. Three networks of 160 routers and 10,000 tunnels with a planned capacity of 0.5, in the simulator with 32 cores:
+
+| | Refused requests | Refused Gbit/s, of about 6,200 |
+| --- | --- | --- |
+| `6818647` | 728; 178; 789 | 137; 92; 176 |
+| With the random costs | 746; 261; 1,075 | 136; 75; 148 |
+
+So more bandwidth is admitted, in up to 3% fewer tunnels. No refusal was needless. The load goes largest first, so each further large tunnel that fits probably takes the place of many small ones.
+
+## What stands in the way
+
+With the adopted rule, the burst makes 13,900 attempts, and nine in ten of its acknowledgments come within 1 s. The last comes after 3.1 s, and 5 requests time out. The cores stay saturated.
+From 600 ms on, about 1,000 requests remain for a cut that is full. They send **30,000 ledger queries**, because each refusal and each preemption asks every owner of that cut, and head-ends share none.
+The [poll](topology-poll.md) could carry those ledgers, for about a tenth of the messages and up to 100 ms more for each round. That is not built.

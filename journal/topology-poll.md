@@ -19,3 +19,15 @@ A refusal must prove that no link is up that the database lacks ([why](bugs/new_
 
 The head-end compares the sum with that of its own database, so it need not trust the coordinator's view: a missing router or another link changes the sum.
 All routers must agree at once, so a flapping link anywhere fails every poll. That would turn a 409 into a 503, which is why the queries remain as the fallback.
+
+## Gain
+
+A site's loss 20 ms into the burst on `pomona-600`, one run each:
+
+| | Refusals | Ledger queries | CPU s after the initial load |
+| --- | --- | --- | --- |
+| Queries, 16 busy cores | 26 | 27,900 | 170 |
+| The poll, 16 busy cores | 48 | 5,700 | 142 |
+| The poll, 32 quiet cores | 64 | 1,000 | |
+
+On the busy cores some polls took over 1 s, so queries replaced them. What remains after such a failure is planning, and the [cleanup](spread-retries.md#the-cleanup-after-a-cut).

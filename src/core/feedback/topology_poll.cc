@@ -177,7 +177,7 @@ void TopologyPoll::handle_query(const wire::PollQuery& query, Requests requests)
     wire::PollQuery& child = *payload.mutable_poll_query();
     child.set_poll_id(query.poll_id());
     child.set_link(to_integer(link));
-    while (++index < query.links_size() && query.depths(index) > 0) {
+    for (++index; index < query.links_size() && query.depths(index) > 0; ++index) {
       child.add_links(query.links(index));
       child.add_depths(query.depths(index) - 1);
     }

@@ -18,6 +18,15 @@ bool has_unknown_drains(const TeDatabase& ted, EdgeIndex edge, TimePoint since) 
   return report != nullptr && report->topology_digest == kUnknownDrainsDigest;
 }
 
+void append_side_edges(TopologyPoll& poll, std::span<const EdgeIndex> side_edges,
+                       std::vector<EdgeIndex>& edges) {
+  if (side_edges.size() > kMaxEarlySideQueries && poll.can_replace_queries(side_edges.size())) {
+    edges.push_back(kPolledEdges);
+  } else if (edges.empty() || side_edges.size() <= kMaxEarlySideQueries) {
+    edges.insert(edges.end(), side_edges.begin(), side_edges.end());
+  }
+}
+
 // With `accepts_unknown_drains`, a router that may be drained confirms its links like any other.
 std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
                                        LedgerQueryReason query_reason, TimePoint since, TimePoint start_time,
@@ -72,11 +81,7 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
     // once.
     std::vector<EdgeIndex> side_edges = list_side_edges(view, query);
     std::erase_if(side_edges, [&](EdgeIndex edge) { return has_confirmed_topology(edge, start_time); });
-    if (side_edges.size() > kMaxEarlySideQueries && poll.can_replace_queries(side_edges.size())) {
-      edges.push_back(kPolledEdges);
-    } else if (edges.empty() || side_edges.size() <= kMaxEarlySideQueries) {
-      edges.insert(edges.end(), side_edges.begin(), side_edges.end());
-    }
+    append_side_edges(poll, side_edges, edges);
   }
   return edges;
 }
