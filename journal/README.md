@@ -11,6 +11,7 @@ Each entry records a design decision: the problem, the options with their number
 | [protocol](protocol.md) | Why not IS-IS and RSVP-TE? |
 | [flooding](flooding.md) | How do topology and bandwidth records reach 600 routers in few frames? |
 | [whole-graph-searches](whole-graph-searches.md) | How does a router avoid searching the whole graph after each change? |
+| [large-networks](large-networks.md) | What does flooding do differently above 1,000 routers, and what does a record cost? |
 | [keepalive-datagrams](keepalive-datagrams.md) | What does an idle link cost, and how does it survive a lost packet? |
 | [link-timers](link-timers.md) | How soon can a silent cut be detected? |
 | [measured-link-delay](measured-link-delay.md) | What if a link is far longer than its `delay_us`? |

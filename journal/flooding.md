@@ -122,4 +122,4 @@ On a saturated machine a round's records reach the root one by one. Each left ag
 Now the root holds late records for 50 ms, other routers hold those for their children for 100 ms, and a batch is relayed once it is installed. A burst of `pomona-600` on 16 cores then took 8,700 and 10,100 flood frames,
 or 13,100 and 17,900 with the overload policy's earlier batching. It was not measured without this change on the same commit.
 
-Decoding on first use stays unbuilt: a repair's search would then decode up to 600 records, about 1 ms, at the worst moment.
+Decoding on first use stays unbuilt: a repair's search would then decode up to 600 records, about 1 ms, at the worst moment. [large-networks.md](large-networks.md) has its limit, and what changes above 1,000 routers.

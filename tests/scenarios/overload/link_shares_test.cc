@@ -339,10 +339,14 @@ std::string make_shared_link_name(std::size_t index) {
   return fmt::format("{}{}{}", "abc"[index % 3], "xyz"[index / 3 % 3], index);
 }
 
-class SharedBottleneck : public LinkShares, public testing::WithParamInterface<BottleneckCase> {};
+class SharedBottleneck : public LinkShares, public testing::WithParamInterface<BottleneckCase> {
+ protected:
+  // Ends 10 s after the cut that moves the tunnels onto the bottleneck.
+  void restore_over_bottleneck(const BottleneckCase& bottleneck);
+};
 
-TEST_P(SharedBottleneck, RestorationOverItKeepsEveryAdjacency) {
-  const auto [rate_kbps, tunnel_count, delay, link_count, idle_time] = GetParam();
+void SharedBottleneck::restore_over_bottleneck(const BottleneckCase& bottleneck) {
+  const auto [rate_kbps, tunnel_count, delay, link_count, idle_time] = bottleneck;
   allow_violations("unconfirmed");
   std::vector<ScenarioLink> links;
   links.reserve(link_count);
@@ -370,7 +374,23 @@ TEST_P(SharedBottleneck, RestorationOverItKeepsEveryAdjacency) {
   run_for(10s);
 
   EXPECT_EQ(count_losses(), link_count + 1);
+}
+
+TEST_P(SharedBottleneck, RestorationOverItKeepsEveryAdjacency) {
+  restore_over_bottleneck(GetParam());
   EXPECT_EQ(get_status("a").down_tunnel_count, 0);
+}
+
+// An open bug: see journal/bugs/full_bottleneck_delays_evidence.md. Once it is fixed, expect 0.
+TEST_F(SharedBottleneck, StillReportsRestoredTunnelsUnconfirmed) {
+  constexpr std::size_t kTunnelCount = 2000;
+  restore_over_bottleneck({1000, kTunnelCount, 1ms});
+  std::size_t interrupted_count = 0;
+  for (std::size_t index = 1; index <= kTunnelCount; ++index) {
+    // The cut explains one report.
+    interrupted_count += get_down_count(fmt::format("a/customer-{:05}", index)) > 1 ? 1 : 0;
+  }
+  EXPECT_GT(interrupted_count, 0);
 }
 
 TEST_F(LinkShares, LinksOfABottleneckConnectTogetherWithoutALoss) {
