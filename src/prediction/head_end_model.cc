@@ -328,7 +328,9 @@ PathQuery& HeadEndModel::complete_query(ModelQuery& query, const ModelSetup& set
   credit_released_path(setup.index, query);
   query.get().level = level;
   query.get().allows_drained = get_setup_policy(setup.kind).drain_use != DrainUse::kNoDrains;
-  query.get().allows_credited_drained = true;
+  // The credit of a lost path admits a tunnel to no drained element.
+  query.get().allows_credited_drained =
+      query.get().allows_drained || !model_.get_tunnels()[setup.index].edges.empty();
   return query.get();
 }
 

@@ -255,6 +255,17 @@ TEST_F(DryRuns, RestoreReleasesTheTunnelThatWasDownInTheBackup) {
   EXPECT_TRUE(get_tunnel("a/first").is_up);
 }
 
+TEST_F(DryRuns, VictimOfAnEarlierWaveCannotReturnToItsDrainedLink) {
+  start_network({{"ab"}, {"bc"}});
+  add_tunnel("a/victim", {.tail_end = "c", .bandwidth_mbps = 600, .priority = 7});
+  set_drain({DrainKind::kLink, "ab"}, true);
+
+  EXPECT_THAT(compare_runs({{"preemptor", "b", {.tail_end = "c", .bandwidth_mbps = 600, .priority = 5}},
+                            {"victim", "a", {.tail_end = "b", .bandwidth_mbps = 600, .priority = 7}}})
+                  .verdicts,
+              ElementsAre("ok", "refused"));
+}
+
 // From this seed on, some tunnels are protected.
 constexpr unsigned kFirstProtectedSeed = 19'700'000;
 
