@@ -72,6 +72,19 @@ When requests behind a cut of full links got [short waits](head-end-waits.md), 7
 which fixed two. `apply` now also repeats a row for a change of its own wave, since a short wait outlasts only two links of a chain of releases. Two others that were traced had only requests with partners,
 whose waits are as before. `KnownSeedDryRuns.StillMissTheRefusalOfAMutualPair` expects the failure of one.
 
+### Random costs, and a victim on a drained link
+
+After [retries got random costs](spread-retries.md), seed 33 had a wrong certain row. Two links refused a restored tunnel, so its *preempting* search had those costs too. It took a longer path, and so another victim.
+The model varied only the searches that may be detoured, and a preempting one took the least metric in every run.
+
+| Option | Result |
+| --- | --- |
+| No random costs in a preempting search | Seed 33 passes, which confirms the cause. Rejected: racing preemptors would collide again, and the gains were measured with the costs |
+| The model varies every search that may have the costs | Chosen. That adds preemptions, reoptimizations and the restorations that are never detoured, once a run has lacked bandwidth. On 600 tables, 488 of 3,462 rows are uncertain instead of 437 |
+
+Of 800 fresh tables, one then had a wrong certain row (seed 19,760,174), for an unrelated reason. The model credits a victim with its lost path, and that credit admitted the victim's own request to a drained link, which the head-end does not.
+With both fixes, 1,200 further tables (from 71,000 and 19,761,000) had no wrong certain row, and 450 fresh trials of `RandomPredictions` no wrong answer. Another 450, and 208 cases of `RandomSales`, passed with the first fix alone.
+
 ## The nominal order
 
 With real processes, `pomona-60` and three times its bandwidths, the real run refused 89 and 54 of 4,000 rows in two runs. The previews refused none, and called all uncertain.
