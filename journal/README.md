@@ -30,6 +30,7 @@ Each entry records a design decision: the problem, the options with their number
 | [failure-diagnosis](failure-diagnosis.md) | How do routers tell a lost site from a cut conduit, without delaying a cut? |
 | [head-end-states](head-end-states.md) | How are the states of a tunnel and of a setup kept explicit? |
 | [repair-crankback](repair-crankback.md) | How does a repair correct itself when its bypass is full, down or outdated? |
+| [repair-batches](repair-batches.md) | How long do repairs have precedence, and how do they share frames? |
 | [repair-races](repair-races.md) | How does a segment repair survive a second failure? |
 | [hop-states](hop-states.md) | Which states does a hop have, and who ends the wait for a repair? |
 | [path-search](path-search.md) | Which search is fast enough for a restoration? |

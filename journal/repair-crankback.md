@@ -62,6 +62,8 @@ At twice and four times its costs, the simulator shows such tunnels too. Those o
 
 ## What remains
 
+These three were [addressed](repair-batches.md) later.
+
 If two failures hit one LSP within a round trip, and the second has no bypass, the Splice of the first can cross the PathErr of the second. The router before the first failure then waits for its timeout of 200 ms.
 
 A second failure causes two or three reroutes for each LSP, and its paths exceed the metric ratio of 1.15: a blocked router keeps the bypass behind it, however far that has strayed.

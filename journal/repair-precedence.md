@@ -33,6 +33,8 @@ So only a router that has worked on a request, a move or a plan in the last 100 
 
 ## What remains
 
+The fixed time was [replaced](repair-batches.md) later.
+
 - The API's handlers run in the window, and took about a tenth of it in a burst. Stopping them would also delay the delivery of events.
 - If the repairs outlast 80 ms, as a site's do on 16 cores, the withdrawal's flood takes a fifth of the CPU time from them. A later withdrawal would miss the 200 ms for routes: in a burst on 16 cores they took 165 and 186 ms.
 - A site's loss in the burst, on 16 cores, took 1,065 ms in one run, in which 10 working tunnels read `unconfirmed`. Its repairs outlast the window. Probably they then meet the resumed burst and routers whose inputs wait; that was not traced.

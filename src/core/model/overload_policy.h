@@ -18,7 +18,7 @@ struct RouterSettings;
 // How long the repairs of a failure have precedence over all other work. Repairs that wait for a core and
 // further failures renew the window, up to kMaxRepairWindow in all.
 inline constexpr Duration kRepairWindow = std::chrono::milliseconds(70);
-inline constexpr Duration kMaxRepairWindow = 3 * kRepairWindow;
+inline constexpr Duration kMaxRepairWindow = 2 * kRepairWindow;  // No request may wait 150 ms.
 // The record of a lost link floods this long before the window ends, ahead of the work that has waited.
 inline constexpr Duration kWithdrawalLead = std::chrono::milliseconds(15);
 

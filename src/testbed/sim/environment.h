@@ -19,7 +19,9 @@ struct CpuModel {
   Cost byte_cost{0.025};  // Of decoding and applying each byte of a received frame.
   Cost work_unit_cost{0.25};
   Cost storage_write_cost{100};
-  // A router learns how long a frame has waited for it, as on a link within one machine.
+  // A router learns how long a frame has waited for it, as on a link within one machine. Without it, as on
+  // a link between machines, no repair is held and none renews the window. Turn it on to measure repairs. It
+  // is off because one start on a saturated core is late with it: see journal/repair-batches.md.
   bool reports_arrival_times = false;
 };
 

@@ -79,7 +79,7 @@ TEST_F(OverloadPolicyTest, RepairWindowsEndTheWaitOfInputsAndLeaveAGap) {
   EXPECT_EQ(policy.get_start_time(WorkClass::kRequest), now + kRepairWindow);
   EXPECT_LT(policy.get_start_time(WorkClass::kRestoration), now);
   EXPECT_FALSE(policy.open_repair_window(now + 10ms, kRepairWindow));
-  for (const Duration time : {50ms, 100ms, 150ms}) {
+  for (const Duration time : {40ms, 80ms}) {
     EXPECT_TRUE(policy.open_repair_window(now + time, kRepairWindow));
   }
   EXPECT_EQ(policy.get_repair_window_end(), now + kMaxRepairWindow);
