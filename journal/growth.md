@@ -84,3 +84,66 @@ The collapse needs neither many machines nor 6,000 routers. `pomona-600` shows i
 
 The driver kept up otherwise: 8.1 million events without a gap, at most 1.2 million waiting for the checkers, and 4.9 GB at its peak, in the final audit.
 Reviewing tunnels after a link's return was no cost: the distance bound already skips them, and moves had under 1% of the work units.
+
+**What failed.**
+
+- *A head-end that awaits no repair* if its path enters and leaves a silent region larger than a site. The repairs go on regardless, so its Paths only add load: in the simulator with 32 cores, 74.6% of the bandwidth was back in 2 s, against 94.7%.
+- *Waves of 16,000*, since the machines were 37% idle in the load. It took 43 s against 36, on worse machines, and broke promises (runs 2 and 3). Waves are 4,000 again.
+- *Routers without the lab's scheduler weight*, in case they starved the tunnel (runs 2 to 4). Nothing improved, and the cold start was slower. That too is confounded with steal time.
+
+## Later runs
+
+Each set of machines was new, and the later two shared their hosts with busy neighbors. In run 1's load the median machine had no steal time, and two had about 20%.
+Afterwards a fifth of them had over 28%, and the worst 50 to 68%: up to 60 routers for each real core. **So these runs cannot be compared with run 1, and do not show what the changes gained.**
+
+| Run | Commit; workload | Median steal in the load | Load, s | Two cuts: p99, ms | Machine's loss: bandwidth in 2 s | Burst, s | 17 conduits: bandwidth in 2 s; p99, ms | Adjacencies lost | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `ca65520a` | 0% | 36 | 73, 64 | 17% | 36 | 94%; over 2,000 | 3 | 108,584 |
+| 2 | `6d259b47`, waves of 16,000 | 18% | 43 | 78, 106 | 13% | 44 | 83%; over 2,000 | 74 | 317,184 |
+| 3 | The same, stopped in the load | | | | | | | | 18,740 by then |
+| 4 | `09ab8aa5`, no power loss | 12% | 77 | 65, 127 | | 13 | 99%; 1,681 | 7 | 1,486 |
+| 5 | `545be8e9` | 10% | 62 | 48, 78 | 16% | 37 | 99%; 1,397 | 1, from a cut command that came 6 s late | 109,127; about 13 before the loss |
+| 6 | The same, long paths; stopped in the audit, so no report | | About 135 | | | | | 157 in the load, and 6 after the loss, by the logs | 128,350 in the load |
+
+Run 5, in the form of run 1. Run 4's burst, without a power loss, had a p99 of 1.9 s, and its machines were done after 2.6, 4.2 and 13.5 s.
+
+| | Cold start | Load | Cut of 2,282 | Cut of 3,184 | Machine's loss | Burst | 17 conduits |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **Time; the limit** | **20.7; 0.5 s** | **61.9; 0.5 s** | **48; 35 ms** | **78; 34 ms** | **16% in 2 s** | **36.5; 0.13 s** | **1,397; 75 ms** |
+| The typical request or tunnel; the p99, ms | | 153; 923 | 27; 48 | 28; 78 | | 894; 23,440 | 131; 1,397 |
+| Machines done: 50%; 90%; the last | 16.1; 19.6; 20.7 s | 60.2; 60.7; 61.5 s | 48; 72; 74 ms | 53; 101; 104 ms | Not in 2 s | 21; 24; 37 s | 1.5; 1.9; over 2 s |
+| Cores computing; sending; on disk; idle or stolen, % | 52 in all | 36; 13; 4; 46 | 13; 7; 1; 79 | 19; 9; 1; 72 | 47; 17; 4; 32 | 49; 16; 2; 33 | 43; 16; 1; 40 |
+| The busiest machine, % | | 69 | 55 | 57 | 88 | 94 | 94 |
+| Sent by one machine at most, Mbit/s | | 94 | 36 | 45 | 111 | 162 | 158 |
+
+The last machines of the load and of the first cut had 28 to 47% of steal time, and each wave waits for them. Those of the burst again lay beside the lost machine.
+They now recovered 35 s after the loss, and fell to 13 to 26% at rest. The lost machine converged 16 s after its restart, against 28. The mean PSS was 20.7 MB.
+
+## Smaller networks on those machines
+
+Two runs of each, side by side, at 19 or 20 routers a core: `09ab8aa5` without the scheduler weight, and then `545be8e9`, which [the plot](../docs/performance.md#growth) shows. None lost an adjacency.
+The same cuts of `pomona-600` take about 35 ms on one quiet machine, so the network and the steal time dominate these times.
+
+| Routers; machines | Load, s | Two cuts: p99, ms | Burst, s | Violations |
+| --- | --- | --- | --- | --- |
+| 60; 3 cores of one | 1.2; 1.5 | 34, 21; 37, 22 | 0.1; 0.1 | 0; 0 |
+| 600; 4 | 13.9; 5.8 | 417, 310; 105, 53 | 2.2; 0.8 | 0; 0 |
+| 2,000; 13 | 26; 22 | 125, 228; 424, 427 | 3.3; 3.3 | 7; 3 |
+
+## 2,000 routers on one machine
+
+32 cores that compilers shared, 133,000 tunnels, the first 21 s of the workload, and one run each.
+
+| Commit | Cold start; load, s | Two cuts: p99, ms, over a floor of 41 | CPU s | Adjacencies lost; violations |
+| --- | --- | --- | --- | --- |
+| About `3700dda7` | 29; 90 | 102, 335 | 3,380 | 1; 20 |
+| `6d259b47` | 41; 73 | 122, 153 | 2,567 | 0; 0 |
+
+## What stands in the way
+
+- **The machines beside a hole.** Eight of them take its repairs, its detours and their evidence, at over 90% of their cores for 30 s, while the mean is 67%. Their profile is flat: searches have under 15%, and no function over 6%.
+  Run 5 still had 70,000 reroutes and 23,000 abandoned repairs. The next step is to start no repair for an LSP whose head-end may be dead, and to take the lost region out of the map in one step.
+- **Long paths** saturate machines in the load alone. That run was not profiled; early keepalives for every LSP of over 12 hops are the likely cause.
+- **The load** waits for the slowest machine in each of 100 waves, with half of the cores idle. It needs a window for each head-end in place of global waves.
+- **Memory** is 20.7 MB against a target of 12, since each router holds the whole decoded graph.
+- **The driver's planners** still take over a minute after a run with 17 conduits. Before any recorded change, its P4 message also gives the time since 1970.

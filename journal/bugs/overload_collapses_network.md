@@ -12,6 +12,16 @@ Status: open. The last run on 4 cores lost no adjacency, finished its audit, and
   Cost, under overload only: a hop or an API call waits up to 200 ms, the median restoration on 4 cores takes 1.2 to 1.9 s and has no plan, and a silent cut is restored up to 3 s later. On 8 cores the median restoration rose from 0.3 s to 0.7 to 1.1 s, in one run each. 32 cores were not measured. P3's 2 s are unchanged.
 - **Test:** `WavesOfRequestsBesideHeavyKeepalivesLeaveEveryTunnelConfirmed` and `RoutersThatSlowDownToOneRunInTwoSecondsKeepTheirAdjacency` in `tests/scenarios/overload/overload_test.cc`. The simulator never preempts, so no test covers cause 1.
 
+## After a machine's loss
+
+This form is open too.
+
+- **Found by:** running 6,000 routers on 40 machines, at 19 routers a core.
+- **Trigger:** A machine with 150 neighboring routers loses power during a burst. On one machine: `pomona-600` on 16 cores, whose 80 most central routers pause 200 ms into the burst, die 1.5 s later, and start 9 s after the pause.
+- **Symptom:** 13 to 17% of the restorable bandwidth is back after 2 s. For about 30 s, working tunnels read `unconfirmed` 100,000 times in all, down events miss P3's 2 s, answers take over 7 s, and the databases miss P4's 10 s.
+- **Cause:** Repairs circle the lost region, and their long paths need early keepalives, which together saturate the machines beside it. [growth.md](../growth.md#the-hard-case-a-hole-in-the-map) has the profile and the attempts.
+- **Test:** None of its own, since the smallest reproduction takes 16 cores for two minutes.
+
 ## Attempts
 
 `pomona-600` and its driver on 4 cores, while builds and tests kept other cores busy. Most runs had a second such lab beside them. The routers' CPU time for one run varied
