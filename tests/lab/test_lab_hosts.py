@@ -187,7 +187,8 @@ def test_run_checks_a_host_again_that_returns_without_a_restart(shares, tmp_path
 
 def start_run_with_remote_cut(lab, tmp_path):
     """Return the process once it has issued a first cut, which precedes that of r4_r5 by 400 ms."""
-    events = [{"at_ms": 1000, "type": "cut", "link": "r2_r3"}, {"at_ms": 1000, "type": "repair", "link": "r2_r3"},
+    events = [{"at_ms": 1000, "type": "cut", "link": "r2_r3"},
+              {"at_ms": 1000, "type": "repair", "link": "r2_r3"},
               {"at_ms": 1400, "type": "cut", "link": "r4_r5"}]
     workload = write_workload(tmp_path / "workload", TOPOLOGY, [("t", "r0", "r1", 100)], events)
     process = subprocess.Popen([POMONA, "--lab", lab.directory, "--json", "lab", "run", workload, "--attach"],
