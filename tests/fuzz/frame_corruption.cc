@@ -163,23 +163,27 @@ void run_script(FrameKind kind, const Script& script, WireSchema& schema, FrameW
       frame.bytes = walker.walk_bytes(type, frame.bytes);
     }
   };
-  FuzzNetwork network({.on_output = walk_frames});
-  script(network);
+  FuzzNetwork network({.on_output = walk_frames}, script.leaf_count);
+  script.run_steps(network);
   network.query_routers();
 }
 
-// What the undisturbed run sends.
+// What the undisturbed runs send.
 class Census {
  public:
   struct TypeCount {
     const Descriptor* type = nullptr;
-    std::size_t count = 0;
+    std::size_t script_index = 0;  // The first script that sends `type`.
+    std::size_t count = 0;         // In that script.
   };
 
-  Census(FrameKind kind, const Script& script, WireSchema& schema) {
-    run_script(kind, script, schema, [this](const Message& message) { add_message(message); });
+  Census(FrameKind kind, const std::vector<Script>& scripts, WireSchema& schema) {
+    for (const Script& script : scripts) {
+      identifiers_.emplace_back();
+      run_script(kind, script, schema, [this](const Message& message) { add_message(message); });
+    }
     std::string missing_names;
-    for (const auto& [type, count] : types_) {
+    for (const auto& [type, script_index, count] : types_) {
       for (int index = 0; index < type->field_count(); ++index) {
         const Descriptor* nested_type = type->field(index)->message_type();
         if (nested_type != nullptr && std::ranges::count(types_, nested_type, &TypeCount::type) == 0) {
@@ -193,13 +197,20 @@ class Census {
   [[nodiscard]] const TypeCount& select_type(std::size_t selector) const {
     return types_[selector % types_.size()];
   }
-  [[nodiscard]] std::span<const std::uint64_t> get_identifiers() const { return identifiers_; }
+  [[nodiscard]] std::span<const std::uint64_t> get_identifiers(std::size_t script_index) const {
+    return identifiers_[script_index];
+  }
 
  private:
   void add_message(const Message& message) {
     const Descriptor* type = message.GetDescriptor();
     const auto entry = std::ranges::find(types_, type, &TypeCount::type);
-    ++(entry == types_.end() ? types_.emplace_back(type) : *entry).count;
+    const std::size_t script_index = identifiers_.size() - 1;
+    if (entry == types_.end()) {
+      types_.emplace_back(type, script_index, 1);
+    } else if (entry->script_index == script_index) {
+      ++entry->count;
+    }
     for (int index = 0; index < type->field_count(); ++index) {
       add_identifiers(message, type->field(index));
     }
@@ -216,24 +227,28 @@ class Census {
       const std::uint64_t identifier = field->is_repeated()
                                            ? reflection.GetRepeatedUInt64(message, field, index)
                                            : reflection.GetUInt64(message, field);
-      if (std::ranges::count(identifiers_, identifier) == 0) {
-        identifiers_.push_back(identifier);
+      if (std::ranges::count(identifiers_.back(), identifier) == 0) {
+        identifiers_.back().push_back(identifier);
       }
     }
   }
 
   std::vector<TypeCount> types_;
-  std::vector<std::uint64_t> identifiers_;
+  std::vector<std::vector<std::uint64_t>> identifiers_;  // By script.
 };
 
 using Occurrence = std::pair<const Descriptor*, std::size_t>;
 
-std::multimap<Occurrence, FieldEdit> decode_edits(std::string_view input, const Census& census) {
+std::multimap<Occurrence, FieldEdit> decode_edits(std::string_view input, const Census& census,
+                                                  std::size_t script_index) {
   std::multimap<Occurrence, FieldEdit> edits;
   for (; input.size() >= sizeof(FrameEdit); input.remove_prefix(sizeof(FrameEdit))) {
     FrameEdit edit;
     std::memcpy(&edit, input.data(), sizeof(edit));
-    const auto& [type, count] = census.select_type(edit.type_selector);
+    const auto& [type, type_script_index, count] = census.select_type(edit.type_selector);
+    if (type_script_index != script_index) {
+      continue;
+    }
     const std::size_t first_index = edit.occurrence_selector * count / (UINT8_MAX + 1);
     const std::size_t repeat_count = edit.repeat_selector % 4 == 3 ? edit.repeat_selector / 4 : 0;
     for (std::size_t index = first_index; index <= first_index + repeat_count; ++index) {
@@ -245,21 +260,26 @@ std::multimap<Occurrence, FieldEdit> decode_edits(std::string_view input, const 
 
 }  // namespace
 
-void run_with_corrupt_frames(FrameKind kind, const Script& script, std::string_view input) {
+void run_with_corrupt_frames(FrameKind kind, const std::vector<Script>& scripts, std::string_view input) {
   // An edit may put invalid UTF-8 into a string, which the library would log each time.
   const google::protobuf::LogSilencer silencer;
   static WireSchema schema;
-  static const Census census(kind, script, schema);
+  static const Census census(kind, scripts, schema);
 
-  const auto edits = decode_edits(input, census);
-  std::map<const Descriptor*, std::size_t> counts;
-  run_script(kind, script, schema, [&](Message& message) {
-    const auto [first, last] =
-        edits.equal_range({message.GetDescriptor(), counts[message.GetDescriptor()]++});
-    for (const auto& [occurrence, edit] : std::ranges::subrange(first, last)) {
-      edit_message(message, edit, census.get_identifiers());
+  for (std::size_t script_index = 0; script_index < scripts.size(); ++script_index) {
+    const auto edits = decode_edits(input, census, script_index);
+    if (edits.empty()) {
+      continue;
     }
-  });
+    std::map<const Descriptor*, std::size_t> counts;
+    run_script(kind, scripts[script_index], schema, [&](Message& message) {
+      const auto [first, last] =
+          edits.equal_range({message.GetDescriptor(), counts[message.GetDescriptor()]++});
+      for (const auto& [occurrence, edit] : std::ranges::subrange(first, last)) {
+        edit_message(message, edit, census.get_identifiers(script_index));
+      }
+    });
+  }
 }
 
 }  // namespace pomona

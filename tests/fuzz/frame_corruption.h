@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <string_view>
+#include <vector>
 
 #include "fuzz_network.h"
 
@@ -12,10 +13,14 @@ namespace pomona {
 
 enum class FrameKind : std::uint8_t { kLink, kSession };
 
-using Script = std::function<void(FuzzNetwork&)>;
+struct Script {
+  std::function<void(FuzzNetwork&)> run_steps;
+  std::size_t leaf_count = 0;  // Of its FuzzNetwork.
+};
 
-// Runs `script` while the edits of `input` apply to the frames of `kind`. The first call of a process also
-// runs it undisturbed, and aborts unless that run sends every message type that such a frame can contain.
-void run_with_corrupt_frames(FrameKind kind, const Script& script, std::string_view input);
+// Applies each edit of `input` to the frames of `kind` in the first of `scripts` that sends its message type.
+// A script without edits does not run. The first call of a process also runs all of them undisturbed, and
+// aborts unless they send every message type that such a frame can contain.
+void run_with_corrupt_frames(FrameKind kind, const std::vector<Script>& scripts, std::string_view input);
 
 }  // namespace pomona

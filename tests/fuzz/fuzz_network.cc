@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // With a second link between a and b, a bypass can merge before the tail-end. Only small tunnels fit on it.
-Topology make_fuzz_topology() {
+Topology make_fuzz_topology(std::size_t leaf_count) {
   Topology topology = make_diamond_topology();
   topology.links.push_back({.name = "ab2",
                             .a = "a",
@@ -19,6 +19,17 @@ Topology make_fuzz_topology() {
                             .reservable_mbps = 10,
                             .metric = 9,
                             .delay = 1ms});
+  const std::size_t hub_count = topology.routers.size();
+  for (std::size_t index = 0; index < leaf_count; ++index) {
+    const std::string leaf = "leaf" + std::to_string(index);
+    topology.routers.push_back({leaf});
+    topology.links.push_back({.name = leaf,
+                              .a = topology.routers[index % hub_count].name,
+                              .b = leaf,
+                              .capacity_mbps = 10,
+                              .reservable_mbps = 10,
+                              .delay = 1ms});
+  }
   return topology;
 }
 
@@ -35,8 +46,9 @@ void read_views(Router& router) {
 
 }  // namespace
 
-FuzzNetwork::FuzzNetwork(SimulatorObserver observer)
-    : simulator_(make_fuzz_topology(), make_router_settings(make_fuzz_topology(), {.network_id = "fuzz"})) {
+FuzzNetwork::FuzzNetwork(SimulatorObserver observer, std::size_t leaf_count)
+    : simulator_(make_fuzz_topology(leaf_count),
+                 make_router_settings(make_fuzz_topology(leaf_count), {.network_id = "fuzz"})) {
   simulator_.set_observer(std::move(observer));
   run_for(500ms);
   submit_command("a", PutTunnel{"large", {.tail_end = "d", .bandwidth_mbps = 600}});

@@ -9,7 +9,8 @@ namespace pomona {
 class FuzzNetwork {
  public:
   // Returns once the routers have had time to become ready, and to set up a few tunnels from a to d.
-  explicit FuzzNetwork(SimulatorObserver observer = {});
+  // `leaf_count` more routers, leaf0 and so on, each have one link of the same name to a, b, c or d.
+  explicit FuzzNetwork(SimulatorObserver observer = {}, std::size_t leaf_count = 0);
 
   void run_for(Duration duration);
   // Ignores the reply, because any outcome is legitimate after corrupt input.

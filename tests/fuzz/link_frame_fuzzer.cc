@@ -84,10 +84,24 @@ void run_script(FuzzNetwork& network) {
   network.run_for(1500ms);
 }
 
+// A refusal polls only if it needs more than 32 routers to confirm their links.
+constexpr std::size_t kPollLeafCount = 30;
+
+void run_poll_script(FuzzNetwork& network) {
+  network.apply_action(CutAction{{CutTargetKind::kLink, "leaf0"}});
+  network.run_for(120ms);
+  // A preview polls at once, where a request would first wait for the link. At most one of the head-ends is
+  // the coordinator, so a PollRequest and a PollResult cross a link.
+  for (const char* head_end : {"leaf1", "leaf2"}) {
+    network.submit_command(head_end, PreviewTunnel{"isolated", {.tail_end = "leaf0", .bandwidth_mbps = 1}});
+  }
+  network.run_for(40ms);
+}
+
 }  // namespace
 
 void run_input(std::string_view input) {
-  run_with_corrupt_frames(FrameKind::kLink, run_script, input);
+  run_with_corrupt_frames(FrameKind::kLink, {{run_script}, {run_poll_script, kPollLeafCount}}, input);
 }
 
 }  // namespace pomona

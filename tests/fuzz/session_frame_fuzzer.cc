@@ -69,7 +69,7 @@ void run_script(FuzzNetwork& network) {
 }  // namespace
 
 void run_input(std::string_view input) {
-  run_with_corrupt_frames(FrameKind::kSession, run_script, input);
+  run_with_corrupt_frames(FrameKind::kSession, {{run_script}}, input);
 }
 
 }  // namespace pomona
