@@ -247,8 +247,9 @@ TEST_F(DriverTest, ReportsProgressDuringASlowInitialLoad) {
   std::vector<std::string> lines;
   options.report_progress = [&](std::string_view line) { lines.emplace_back(line); };
   run_events({});
-  // No fault explains the timeouts of the first wave.
-  EXPECT_THAT(lines, Contains(testing::StartsWith("64 initial requests remain, 24 violations, ")));
+  // The injected timeouts are violations. Their count so far depends on the replay's progress in real time.
+  EXPECT_THAT(lines, Contains(testing::MatchesRegex(
+                         "64 initial requests remain, [0-9]+ violations, [0-9]+ history entries to check")));
 }
 
 TEST_F(DriverTest, ComparesCongestionReliefWithThePlanner) {
