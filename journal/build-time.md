@@ -69,4 +69,5 @@ It gets a second pass, with one source file for each file that has a forward dec
 | Turning off clang-tidy's costliest checks | The costliest took 9 to 20% of a file's check time. Four fifths of the whole time were matchers that walked library headers |
 | mold in CI | Linking takes 120 s of the ASan build, or 4 s on 32 cores. CI should test the linker that users have |
 | 16 pytest workers instead of 8 | 66 s instead of 110 s in the same replay, but tests with deadlines would have half the cores |
-| Several processes for one fuzzer | The fuzzers end beside the ASan tests |
+
+One process for each fuzzer sufficed until `link_frame` got a second script with 34 routers. Its 500 fixed inputs then took over 8 minutes on a loaded machine, so each fuzzer's inputs now run in four processes.
