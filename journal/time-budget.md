@@ -50,3 +50,29 @@ With 19 routers a core, 5.3% is all the running time that a router can get on av
 
 **What the cores do** is nearly the same in every column: the router's own code 43 to 48%, TLS 11 to 13%, the allocator 8 to 10%, protobuf 6 to 8%, other libraries 6 to 8%, and the kernel 18 to 22%.
 No class has over 5%. A site's repair spends 150 µs for each frame, so the number of frames and the cost of running with cold caches matter more than any one function.
+
+## Commit `521c1252`
+
+After the [renewed window and the batches of repairs](repair-batches.md), and [spread retries](spread-retries.md). The method is the same, with 17 to 149 s of steal time a run.
+
+| Times in ms | Link | Conduit | Site | Conduit, burst | Site, burst | `-tight`: conduit, burst | `-tight`: site |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **p99; the limit** | **29; 25** | **45; 25** | **68; 25** | **54; 25** | **83; 25** | **236; 28** | **264; 28** |
+| The typical tunnel (p50) | 20 | 28 | 46 | 38 | 54 | 92 | 53 |
+| CPU time until the p99, over 32 cores | 13 | 36 | 64 | 48 | 78 | 230 | 249 |
+| Reserving: 50% of the routers have finished; 90%; the last | 16; 20; 25 | 34; 43; 46 | 62; 68; 78 | 42; 52; 61 | 74; 82; 90 | 273; 1,625; 1,874 | 363; 536; 597 |
+| Head-ends with all restored tunnels up: the same | 20; 26; 30 | 34; 43; 48 | 61; 67; 78 | 46; 53; 62 | 72; 82; 90 | 121; 256; 1,970 | 77; 202; 615 |
+| Computing; sending and receiving, % | 3.6; 0.9 | 4.0; 1.1 | 4.1; 1.0 | 4.3; 1.1 | 4.1; 0.9 | 4.2; 1.1 | 4.0; 1.0 |
+| Any thread on disk, % | 0 | 0 | 0 | 0 | 0 | 0.1 | 0 |
+| Waiting for a core; for a message or a timer, % | 3; 93 | 20; 75 | 49; 46 | 25; 70 | 54; 41 | 61; 34 | 41; 54 |
+| Busy cores | 15 | 26 | 30 | 29 | 30 | 31 | 30 |
+| Typical tunnel: reservations; its routers' waits for a core | 6; 1 | 6; 12 | 11; 31 | 5; 19 | 10; 38 | 11; 70 | 12; 38 |
+| The slowest 5% before the p99: the same | 6; 4 | 6; 23 | 12; 45 | 6; 28 | 13; 61 | 26; 119 | 33; 105 |
+
+The site in the burst had no cliff in this run. No other column improved, and the conduits and `-tight` were slower; single runs on this host cannot tell that from noise.
+
+## What stands in the way
+
+- **The cost of a frame.** A conduit still sends 5,500 frames and a site 14,400, at 140 to 210 µs of CPU time each, of which 23 are transport. The profile is as flat as before. Twice the limit needs a quarter less CPU time for a quiet site.
+- **Full links.** On `-tight` the slow tunnels still make 26 to 33 reservations, where the typical one makes 11 or 12, and the last ones wait over a second.
+- **At 6,000 routers,** a machine's loss. [growth.md](growth.md) has the tables for that size.
