@@ -69,3 +69,21 @@ on `-tight` (`--phases site:second-50,site:second-50 --rest-ms 8000 --seed 9`) h
 - The planned cut of a conduit, which was already the good case, gained nothing, and sends a third more messages. It is the one to profile next.
 - A router's or a site's loss in the burst causes more messages than before, and the site more CPU time. Their restoration ends within 90 ms, so that cost comes afterwards. It is not traced.
 - The whole benchmark took 12% less CPU time, far from the aim of half.
+
+## Later commits
+
+`83aaa7a0` ends the steps above. `01ca35c3` adds the [renewed window and batches](repair-batches.md), still with a cap of 210 ms, and [spread retries](spread-retries.md). The baseline's column alternated with `01ca35c3`,
+whose runs had 143, 82 and 6 s of steal time, against 10, 189 and 84.
+
+| | Baseline | `83aaa7a0` | `01ca35c3` | CPU s, baseline; `01ca35c3` |
+| --- | --- | --- | --- | --- |
+| Quiet conduit | 37, 35, 38 | 29, 29, 30 | 29, 30, 30 | 5.5; 4.8 |
+| Quiet site | 954 S, 841 SQ, 826 S | 60, 62, 57 | 65, 77 R, 61 | 12.9; 8.7 |
+| Burst, conduit | 353 S, 764 S, 857 S | 44, 47, 39 | 42, 47, 44 | 49; 12 |
+| Burst, site | 1,462 S, 1,256 S, 1,203 S | 73, 109, 103 | 73, 82, 93 | 87; 91 |
+| Wave, conduit | 78, 65 Q, 63 | | 37, 63 Q, 39 Q | 17; 19 |
+| `-tight`, quiet | 102, 112, 92 | | 394 SR, 68, 72 | 8.6; 8.7 |
+| `-tight`, burst | Over 2,000 BS in each | | 118/937 S, 119/130 S, 108/2,000 BS | 108; 112 |
+
+The whole benchmark took 15% less CPU time than the baseline's. The site in the burst and the wave improved, and the conduits did not. **`-tight` may have become worse:** `d9628189` had 62 ms when quiet,
+and 362 ms by bandwidth in the burst. The two commits were not timed against each other, and the ranges overlap. By bandwidth, a few large tunnels decide the figure.
