@@ -1,7 +1,8 @@
 # change_during_restoration_is_refused
-Status: open
+Status: fixed
 - **Found by:** `pomona sim explore`, in one of the 25,000 seeds from 19830000: 19837619. It fails at `b2f1ab3d` too; earlier commits were not tried.
 - **Symptom:** "P2: a path had room throughout for the request for r1/t2 with 800 Mbit/s, refused after 683 ms".
-- **Cause:** Not traced. The request changes the tail-end of r1/t2, and its first attempt meets a silent cut. The saved tunnel then fails to fit on the head-end's other link, and is restored on it 120 ms later.
-  The request is refused after 70 ms more, although that link has 2,700 Mbit/s free. A report of the link's earlier shortage may outlive the release, and then be reduced by the restoration.
-- **Test:** `tests/known_issues/scripts/change_during_restoration_is_refused.py`.
+- **Cause:** The saved tunnel's restoration waited 120 ms for a victim on the head-end's only other link. A ledger refuses the other LSPs of a claimant, so the request used up its three further attempts
+  on that link, and the link stayed excluded. Our first guess, a stale report of a shortage, was wrong.
+- **Fix:** Refusals do not count toward that limit while the tunnel's reroute is being signaled. The request's timeout bounds the attempts.
+- **Test:** `Exploration.OwnClaimDoesNotRefuseARequest`.

@@ -4,6 +4,7 @@
 
 #include "core/paths/diverse_pair.h"
 #include "core/paths/edge_filter.h"
+#include "core/paths/explicit_route.h"
 #include "core/paths/failure_explanation.h"
 #include "core/paths/path_check.h"
 #include "core/paths/suurballe.h"
@@ -62,6 +63,10 @@ Risks find_least_overlap(PathFinder& finder, const BandwidthView& view, PathQuer
 // Each step costs more than the one before, and few queries need it.
 std::optional<std::pair<Path, Path>> search_pair(PathFinder& finder, const BandwidthView& view,
                                                  const PathQuery& query) {
+  // Both paths would pass a transit router of explicit_hops.
+  if (const auto waypoints = resolve_waypoints(view.get_graph(), query); waypoints && waypoints->size() > 1) {
+    return std::nullopt;
+  }
   std::optional<Path> best_path = finder.find_path(view, query);
   if (!best_path) {
     return std::nullopt;

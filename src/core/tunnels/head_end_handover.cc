@@ -114,6 +114,14 @@ tl::expected<void, std::string> HeadEnd::import_tunnels(const wire::Handover& ha
   }
   // Every imported request is committed.
   table_.start_publishing();
+  // A link may have failed before the import, when no tunnel was on it.
+  std::vector<EdgeIndex> lost_edges;
+  for (EdgeIndex edge = 0; edge < ted_.get_graph().get_edges().size(); ++edge) {
+    if (!ted_.get_graph().get_edge(edge).is_usable) {
+      lost_edges.push_back(edge);
+    }
+  }
+  handle_lost_edges(std::move(lost_edges));
   if (handover.has_pending_moves()) {
     moves_.schedule_reoptimization();
   }

@@ -346,8 +346,11 @@ std::optional<SetupResult> SetupEngine::handle_explanation(Setup& setup, Reason 
 bool SetupEngine::await_ledger_reports(Setup& setup, LedgerQueryReason query_reason) {
   SetupRound& round = setup.round;
   const bool is_refusal = query_reason == LedgerQueryReason::kRefusal;
+  // A link refuses a tunnel's other LSPs while one of them waits for victims, so those refusals do not count.
+  const Setup* reroute = setup.tunnel->reroute.get();
+  const bool may_meet_own_claim = reroute != nullptr && reroute != &setup && reroute->lsp.has_value();
   if (is_refusal && !round.refusing_edges.empty() &&
-      setup.refusal_confirmation_count++ < kMaxRefusalConfirmations) {
+      (may_meet_own_claim || setup.refusal_confirmation_count++ < kMaxRefusalConfirmations)) {
     round.confirmation_start = get_now();
     return request_reports(setup, std::exchange(round.refusing_edges, {}));
   }

@@ -49,6 +49,21 @@ TEST(Exploration, RefusalIsConfirmedOverSuspectedLinks) {
   EXPECT_THAT(explore_seed(4'089'595), testing::IsEmpty());
 }
 
+// The tunnel's restoration waits for a victim on the only link that its request can use.
+TEST(Exploration, OwnClaimDoesNotRefuseARequest) {
+  EXPECT_THAT(explore_seed(19'837'619), testing::IsEmpty());
+}
+
+// The new process of a head-end loses a tunnel's first link before it imports the tunnel.
+TEST(Exploration, LinkThatFailsBeforeTheImportIsTheCauseOfTheOutage) {
+  EXPECT_THAT(explore_seed(19'821'172), testing::IsEmpty());
+}
+
+// The search for a path through that hop reaches its effort limit.
+TEST(Exploration, ProtectedRequestWithALooseTransitHopIsRefused) {
+  EXPECT_THAT(explore_seed(19'848'090), testing::IsEmpty());
+}
+
 // A late router extends the lease of a paused neighbor to almost 3 s.
 TEST(Exploration, SilentNeighborRaisesNoAlarmForItsLink) {
   EXPECT_THAT(explore_seed(5'036'937), testing::IsEmpty());
