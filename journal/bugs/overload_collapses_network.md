@@ -161,3 +161,16 @@ No run with a report listed a leak, or an up tunnel without a reservation. The a
 
 A run with 200 faults on a saturated machine, with `310b2db`, flagged tunnels as up without a reservation at two moments. At one, the head-end had stalled for over 2.5 s, and the flags came exactly 2 s after its neighbor's lease expired, so its down events were late.
 At the other, the head-end was late enough for six neighbors' leases to expire, but the start of the 2 s was not identified. The separate client of that run found no violation in 236,198 reads of up tunnels.
+
+## Three labs on one disk
+
+`740b2c62` and the baseline `7949f21` alternated on an otherwise idle machine, each with labs on 4, 8 and 16 cores at the same time. The third run of each had about 130 s of steal time, and the others under 6.
+
+| Cores | Violations | Baseline | CPU s | Baseline |
+| --- | --- | --- | --- | --- |
+| 16 | 9, 202, 121 | 0, 2, 15 | 637, 479, 467 | 572, 582, 625 |
+| 8 | 0, 5, 58 | 0, 0, 0 | 484, 487, 462 | 508, 526, 522 |
+| 4 | 9, 0, 26 | 0, 0, 0 | 405, 415, 421 | 356, 355, 388 |
+
+**That is worse than the baseline, and it is not traced.** Only each run's first violation was printed: `replica_unresponsive` in eight of the nine runs that had one, both of the baseline's among them.
+The lab with the most cores had the most, which suggests stalls of the shared disk, perhaps from the outage records that the baseline does not write. Repeat it with one lab at a time, and list all violations.
