@@ -73,6 +73,10 @@ def test_promise_holds(name, tmp_path):
     assert result.returncode == 0, result.stdout
 
 
-def test_readme_lists_exactly_the_bugs_that_have_a_script():
-    section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    assert sorted(re.findall(r"journal/bugs/(\w+)\.md", section)) == BUG_NAMES
+def find_linked_bugs(page_path):
+    return re.findall(r"journal/bugs/(\w+)\.md", (ROOT / page_path).read_text())
+
+
+def test_manual_lists_exactly_the_bugs_that_have_a_script():
+    assert sorted(find_linked_bugs("docs/known-issues.md")) == BUG_NAMES
+    assert set(find_linked_bugs("README.md")) <= set(BUG_NAMES)
