@@ -107,4 +107,6 @@ Each entry records a design decision: the problem, the options with their number
 | [measurement-check](measurement-check.md) | Does the lab flatter a figure? |
 | [promise-check](promise-check.md) | Does an independent client see the promises kept? |
 | [operator-trial](operator-trial.md) | Does the manual suffice to operate a network? |
+| [corner-cases](corner-cases.md) | Which rules of the tools, fields of the report and details of the checks does the manual leave out? |
+| [release-changes](release-changes.md) | What did each release change, in full? |
 | [review](review.md) | Do the libraries behave as the code assumes? |
