@@ -107,6 +107,7 @@ Each entry records a design decision: the problem, the options with their number
 | [measurement-check](measurement-check.md) | Does the lab flatter a figure? |
 | [promise-check](promise-check.md) | Does an independent client see the promises kept? |
 | [operator-trial](operator-trial.md) | Does the manual suffice to operate a network? |
-| [corner-cases](corner-cases.md) | Which rules of the tools, fields of the report and details of the checks does the manual leave out? |
+| [corner-cases](corner-cases.md) | Which rules of the tools and details of the checks does the manual leave out? |
+| [protocol-details](protocol-details.md) | Which thresholds and special cases do the protocol's pages leave out? |
 | [release-changes](release-changes.md) | What did each release change, in full? |
 | [review](review.md) | Do the libraries behave as the code assumes? |

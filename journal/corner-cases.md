@@ -49,8 +49,7 @@ replicas first waits for the disk, and is refused after `request_timeout_ms`.
 
 The log:
 
-While
-the output is stalled, the newest 256 entries wait and the router carries on. After SIGTERM it waits at most 5 s for the log and the disk. Under
+While the output is stalled, the newest 256 entries wait and the router carries on. After SIGTERM it waits at most 5 s for the log and the disk. Under
 systemd, use `Type=notify`: the daemon reports readiness once both listeners are open.
 
 ## `apply`, imports and backups
@@ -177,28 +176,10 @@ On several machines:
 - Restoration times compare the clocks of different hosts, so synchronize them. `--clock-skew` (20 ms) is what the checkers tolerate.
 - The report's memory and time series are those of the driving host's routers, or `null` if it has none.
 
-## Further fields of the report
+## The initial load of a run
 
-2. It requests the initial tunnels by priority, largest first, in waves of six tunnels per router (4,000 at most), with one batch for
-   each head-end. Tunnels with `diverse_from` go last. A wave waits for 95% of the replies to the previous one, and is half as
-   large if more than 5% of those had an unknown outcome, such as a 503. Such a request is sent up to five times.
-
-| Field | Meaning |
-| --- | --- |
-| `workload`, `testbed`, `routers`, `links`, `cores` | What ran: `testbed` is `lab` or `sim`, and `cores` counts the cores that the lab may use |
-| `hosts`, in `initial`, a burst and a cut | On several machines, by host: the `tunnels` that its head-ends acknowledged or restored, and the `last_ms` from the phase's start. `benchmarks/time_budget.py` joins them with each host's profile |
-| `unexpected_adjacency_losses` | Adjacencies that ended on a link without a fault. A loss within two detection times of a repair belongs to that fault |
-| `earlier_adjacency_losses` | The adjacency ends that the routers had lost before the run began, as in a cold start |
-| `adjacency_loss_examples`, `needless_refusal_examples` | The first 20 of each, with their times and reasons |
-| `observation` | `events` checked; `missed_events` and `gaps` that a router's buffer dropped, or that it delivered after more than 30 s of silence; `max_issue_lag_ms`, the most by which the driver issued an event late; `max_client_delay_ms`, the longest that a request or its reply waited for the driver; `max_cut_ms`, the longest that a cut or a repair took to be confirmed by all its link ends; `max_process_action_ms`, the same for a kill, start, pause, resumption or snapshot; `unarmed_failures`, the cuts and kills with an end that was not armed in time |
-| `send_ms` | From its first request to its last |
-| `preempted_tunnels`, `preempted_down_mbps`, `preempted_outage_ms` | The victims, the bandwidth that `restored_mbps` subtracts for them, and their outages within the 2 s |
-| `request_victim_tunnels`, `request_victim_down_mbps`, `request_victim_outage_ms` | The same for the tunnels that requests preempted meanwhile. They do not lower `restored_mbps` |
-| `attempts` | Setups that the restored tunnels signaled. A repair is no setup |
-| `all_restored`, `slowest_percent` | Means over those tunnels: `notice_ms` until the head-end knew, `queueing_ms` until its first attempt, `retrying_ms` until its last, `signaling_ms` of the last, `floor_ms`, `attempts`, `searches`, `detours`, and the `plan_share` that used a planned bypass or path. All of a repair's time counts as `notice_ms` |
-| `max_moves_per_tunnel`, `max_moves_under_load` | The most congestion and return moves of one tunnel; the same without the moves made while no link has a load |
-| `episodes[].last_move_ms` | Until its last move away from congestion. `null` without a move |
-| `episodes[].excess_after_1s_mbps`, `down_tunnels` | The excess after 1 s; tunnels that went down during the episode, for any cause |
+The driver requests the initial tunnels in waves of six tunnels per router (4,000 at most), with one batch for each head-end. A wave waits for 95% of the replies to the previous one, and is half as
+large if more than 5% of those had an unknown outcome, such as a 503. Such a request is sent up to five times.
 
 ## The checks
 
