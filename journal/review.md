@@ -57,7 +57,7 @@ head-end had a verb without a noun, and `replace-replica --config --address` had
 
 ## Design review
 
-A reviewer who wrote none of the code read these in full, and followed one request and one cut through them:
+A model that wrote none of the code read these in full, and followed one request and one cut through them:
 
 - `core`: `router`, `adjacency`, `flooding`, `link_state`, `signaling`, `ledger`, `tunnels`, `feedback`, `restoration`, `congestion`,
   `drains` and `request_log`;
@@ -85,7 +85,7 @@ pending work. They broke no promise. In three, a trace timed out after 2 s, beca
 
 ## Second design review
 
-Another reviewer who wrote none of the code read `core/paths`, `core/database`, the signaling codec, the driver, the reference
+Another model that wrote none of the code read `core/paths`, `core/database`, the signaling codec, the driver, the reference
 planners and path search, the database audit, the workload generators, the simulator, and the latest changes to overload control.
 Neither design review covered `formats`, HTTP, storage or the client, beyond the library check above.
 
@@ -108,7 +108,7 @@ These were found by reading, not reproduced, and left:
 
 ## Third review: urgent slices, the replay thread and the JSON codec
 
-A reviewer who wrote none of the code read everything since `aaf04df`, and the design of the HTTP endpoints and connections, the client
+A model that wrote none of the code read everything since `aaf04df`, and the design of the HTTP endpoints and connections, the client
 and the store, and the readers of events and inventories, which no earlier design review had covered.
 
 | Finding | Consequence | Fix |
