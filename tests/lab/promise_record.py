@@ -5,6 +5,9 @@ import math
 from typing import NamedTuple
 
 OWN_PREFIX = "probe-"  # Starts the names of the client's own tunnels.
+DETECTION_DEADLINE_S = 2  # P3
+MAX_RESTART_S = 10  # A restart gives up after 8 s, and its neighbors wait for 2 s.
+REJECTIONS = (400, 404, 409, 412)  # These promise that nothing changed.
 
 
 class TunnelView(NamedTuple):
@@ -17,6 +20,24 @@ class TunnelView(NamedTuple):
     path: tuple
     path_changed_unix_us: int
     reason_code: str
+    protection: str = "none"
+    prefixes: tuple = ()
+    diverse_from: str = ""
+    diversity: str = "link"
+    standby_path: tuple = ()
+    standby_reason_code: str | None = None
+
+    def matches_body(self, body):
+        return all(getattr(self, field) == value for field, value in body.items())
+
+
+class TunnelState(NamedTuple):
+    """What a tunnel event reported."""
+    time: float
+    state: str
+    path: tuple
+    standby_path: tuple = ()
+    cause: str = "request"
 
 
 @dataclasses.dataclass
@@ -50,7 +71,7 @@ class Fault(NamedTuple):
 
 
 class HopProbe(NamedTuple):
-    """Two reads of an up tunnel, and between them the bandwidth that each hop's ledger held for it."""
+    """Two reads of an up tunnel, and between them its bandwidth in the ledger of each hop of both paths."""
     before: Call
     reserved_mbps: dict
     after: Call
@@ -61,10 +82,25 @@ class Record:
     topology: dict
     calls: list = dataclasses.field(default_factory=list)
     faults: list = dataclasses.field(default_factory=list)
+    restarts: list = dataclasses.field(default_factory=list)  # As Faults. They change only topology records.
     hop_probes: list = dataclasses.field(default_factory=list)
     # Tunnels that the workload's events write. The client does not see their verdicts.
     churned_names: set = dataclasses.field(default_factory=set)
     last_change: float = math.inf  # No request or fault follows this time.
+    tunnel_states: dict = dataclasses.field(default_factory=dict)  # By head-end and name.
+    adjacency_losses: dict = dataclasses.field(default_factory=dict)  # The times at either end, by link.
+    forwarding_documents: dict = dataclasses.field(default_factory=dict)  # Tables and event pages, by router.
+    missed_event_count: int = 0
+    # The longest time from a fault's `latest` until it took effect. Armed faults strike at `earliest`.
+    max_fault_delay_s: float = 0
+    are_faults_armed: bool = True
+
+    def select_replies(self, path):
+        return [call for call in self.calls if call.path.partition("?")[0] == path and call.status == 200]
+
+    def get_final_views(self):
+        return {call.router: call.reply for call in self.select_replies("/v1/tunnels")
+                if call.sent > self.last_change}
 
 
 class Outage(NamedTuple):

@@ -9,15 +9,15 @@ import collections
 import itertools
 import math
 
-from promise_record import OWN_PREFIX, FaultTimeline
+from promise_feature_rules import FeatureRules
+from promise_outage_rules import OutageRules
+from promise_record import DETECTION_DEADLINE_S, OWN_PREFIX, REJECTIONS, FaultTimeline
 
-DETECTION_DEADLINE_S = 2  # P3
 CONVERGENCE_DEADLINE_S = 10  # P4
 RESPONSE_DEADLINE_S = 6  # The request timeout of 5 s, and 1 s for the transport.
 LINK_UP_DELAY_S = 4  # Link-up is damped by at most 3 s, and then flooded.
 MIN_REFUSAL_WAIT_S = 1.9  # A request that a stale database may be refusing waits two pacing intervals.
 MAX_FITTING_MBPS = 10  # Any live path is assumed to have room for a request of at most this bandwidth.
-REJECTIONS = (400, 404, 409, 412)  # These promise that nothing changed.
 NOT_CREATED, DELETED = 0, math.inf  # The versions of an absent tunnel.
 
 
@@ -28,14 +28,23 @@ class PromiseCheck:
         self.record = record
         self.timeline = FaultTimeline(record)
         self.calls = sorted(record.calls, key=lambda call: call.sent)
-        self.figures = collections.Counter(calls=len(self.calls), fault_events=len(record.faults))
+        self.figures = collections.Counter(calls=len(self.calls), fault_events=len(record.faults),
+                                           missed_events=record.missed_event_count)
+        features = FeatureRules(record, self.timeline, self.figures)
+        outages = OutageRules(record, self.timeline, self.figures)
         rules = [("P1", self.check_ledgers), ("P2", self.check_own_tunnels), ("P2", self.check_other_tunnels),
                  ("P2", self.check_deadlines), ("P2", self.check_refusals), ("P3", self.check_paths),
-                 ("P3", self.check_reservations), ("P4", self.check_digests)]
+                 ("P3", self.check_reservations), ("P4", self.check_digests),
+                 ("standby", features.check_standby_paths), ("standby", features.check_switchovers),
+                 ("diversity", features.check_diversity), ("restart", features.check_restarts),
+                 ("changes", features.check_changes), ("forwarding", features.check_forwarding_tables),
+                 ("forwarding", features.check_forwarding_streams), ("outages", outages.check_completeness),
+                 ("outages", outages.check_soundness), ("outages", outages.check_unknown_periods),
+                 ("outages", outages.check_availability)]
         self.violations = [(promise, message) for promise, rule in rules for message in rule()]
 
     def select_replies(self, path):
-        return [call for call in self.calls if call.path == path and call.status == 200]
+        return sorted(self.record.select_replies(path), key=lambda call: call.sent)
 
     def record_maximum(self, figure, seconds):
         self.figures[figure] = max(self.figures[figure], round(1000 * seconds))
@@ -52,7 +61,7 @@ class PromiseCheck:
     def check_own_tunnels(self):
         calls_by_tunnel = collections.defaultdict(list)
         for call in self.calls:
-            if call.path.startswith(f"/v1/tunnels/{OWN_PREFIX}"):
+            if call.path.startswith(f"/v1/tunnels/{OWN_PREFIX}") and call.method != "POST":
                 calls_by_tunnel[call.router, call.path.rpartition("/")[2]].append(call)
         listings = collections.defaultdict(list)
         for call in self.select_replies("/v1/tunnels"):
@@ -82,7 +91,8 @@ class PromiseCheck:
 
     def check_deadlines(self):
         for call in self.calls:
-            if call.status and call.status not in (200, 201, 204, 404, 409, 412, 503):
+            is_needless_switch = call.status == 400 and call.path.endswith("/switch")
+            if call.status not in (0, 200, 201, 204, 404, 409, 412, 503) and not is_needless_switch:
                 yield f"{call}: unexpected status: {call.reply}"
             if self.timeline.is_router_healthy(call.router, call.sent, call.answered):
                 self.record_maximum("max_response_ms", call.answered - call.sent)
@@ -97,7 +107,7 @@ class PromiseCheck:
             self.figures[f"errors_with_code_{code}"] += 1
             if not code or not call.reply.get("message"):
                 yield f"{call}: no reason"
-            elif code == "unreachable" and call.body["bandwidth_mbps"] <= MAX_FITTING_MBPS:
+            elif code == "unreachable" and call.body and call.body["bandwidth_mbps"] <= MAX_FITTING_MBPS:
                 has_waited = call.answered - call.sent >= MIN_REFUSAL_WAIT_S
                 start = call.sent - (LINK_UP_DELAY_S if has_waited else 0)
                 if call.body["tail_end"] in self.timeline.find_component(call.router, start, call.answered):
@@ -120,7 +130,8 @@ class PromiseCheck:
             yield from self.check_link_liveness(call)
 
     def check_link_liveness(self, call):
-        links = {link: view.name for view in call.list_views() if view.state == "up" for link in view.path}
+        links = {link: view.name for view in call.list_views() if view.state == "up"
+                 for link in view.path + view.standby_path}
         for link, name in links.items():
             for outage in self.timeline.link_outages.get(link, ()):
                 age_s = call.sent - outage.start.latest
@@ -140,7 +151,7 @@ class PromiseCheck:
 
     def check_digests(self):
         """All reads of one partition in one quiet period agree, from the deadline on."""
-        faults = self.record.faults
+        faults = sorted(self.record.faults + self.record.restarts, key=lambda fault: fault.earliest)
         issue_times = [fault.earliest for fault in faults]
         effect_times = list(itertools.accumulate((fault.latest for fault in faults), max))
         groups = collections.defaultdict(list)
@@ -170,9 +181,8 @@ def check_versions(writes, observations):
             versions.append((call, DELETED if deletion_sent <= call.answered else NOT_CREATED))
             continue
         sources = [call] if call.body else effective
-        if not any(write.body and write.sent <= call.answered and write.body == {
-                "tail_end": view.tail_end, "bandwidth_mbps": view.bandwidth_mbps,
-                "description": view.description} for write in sources):
+        if not any(write.body and write.sent <= call.answered and view.matches_body(write.body)
+                   for write in sources):
             yield f"{call} shows {view}, which no write without a rejection explains"
             continue
         version = int(view.description)

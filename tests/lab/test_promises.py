@@ -39,7 +39,8 @@ def test_promises_hold_through_faults_under_load(create_lab):
     assert run_status == 0
     assert check.figures["unwritten_tunnels"] == len(tunnels) - 1
     for figure in ("writes_with_status_201", "writes_with_status_412", "probed_hops", "ledger_reads",
-                   "database_digest_reads"):
+                   "database_digest_reads", "downtimes_with_an_outage", "change_records", "label_paths",
+                   "forwarding_events"):
         assert check.figures[figure] > 0, figure
 
 

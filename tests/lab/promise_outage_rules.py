@@ -1,0 +1,186 @@
+"""Compares the stored outages with the lab's faults, by the promises of docs/records.md.
+
+The tunnel events give each tunnel's path at each time. With the faults, that gives the intervals in which it
+certainly carried no traffic, which its outages must cover, and those in which it possibly carried none, which
+must cover its outages.
+"""
+import collections
+import itertools
+import math
+from typing import NamedTuple
+
+from promise_record import DETECTION_DEADLINE_S
+
+MAX_HEAD_END_LEAD_S = 5  # The most by which an outage may start before its head-end stopped.
+MAX_SILENT_LEAD_S = 0.6  # A silent loss is dated at the link's last keepalive that was echoed.
+# An outage ends at the start of a slice of work, and the event has the time of its end. Between them, the
+# head-end may wait for a core. A figure counts the outages that need more than the usual time.
+MAX_SLICE_S = 0.2
+USUAL_SLICE_S = 0.015
+MAX_ROUNDING_S = 0.001
+
+
+class Segment(NamedTuple):
+    """The time for which a tunnel kept one state and one path."""
+    start: float
+    end: float
+    state: str
+    path: tuple
+
+
+def find_uncovered_time(start, end, intervals):
+    """Return the first time from `start` to `end` that is in none of the closed `intervals`, or None."""
+    for interval_start, interval_end in sorted(intervals):
+        if interval_start <= start + MAX_ROUNDING_S and interval_end >= start:
+            if interval_end >= end:
+                return None
+            start = interval_end
+    return start
+
+
+def get_interval(document):
+    return document["start_unix_us"] / 1e6, (document["end_unix_us"] or math.inf) / 1e6
+
+
+class OutageRules:
+    def __init__(self, record, timeline, figures):
+        self.record, self.timeline, self.figures = record, timeline, figures
+        self.outages = collections.defaultdict(list)
+        self.unknown_intervals = {}
+        self.final_names = {router: {view.name for view in views}
+                            for router, views in record.get_final_views().items()}
+        for call in record.select_replies("/v1/outages"):
+            self.unknown_intervals[call.router] = list(map(get_interval, call.reply["unknown_periods"]))
+            for outage in call.reply["outages"]:
+                self.outages[call.router, outage["name"]].append(outage)
+
+    def list_kills(self, router):
+        return [outage for outage in self.timeline.router_outages[router]
+                if outage.start.event["type"] == "kill_router"]
+
+    def list_segments(self, router, name):
+        """A kill of the head-end gives the state "dead", until the tunnel's next event."""
+        states = self.record.tunnel_states.get((router, name), ())
+        changes = [state[:3] for state in states]
+        for kill in self.list_kills(router):
+            # The lab may kill late, so the last event of the old process dates the kill.
+            times = itertools.takewhile(lambda time: time < kill.end.latest, (
+                math.inf if state.cause == "start" else state.time
+                for state in states if state.time > kill.start.earliest))
+            changes.append((max([kill.start.earliest, *times]), "dead", ()))
+        changes.sort(key=lambda change: change[0])
+        changes = [next(group) for _, group in itertools.groupby(changes, lambda change: change[1:])]
+        return [Segment(start, following[0], state, path)
+                for (start, state, path), following in itertools.pairwise([*changes, (math.inf,)])]
+
+    def get_strike_time(self, fault):
+        """Return a time at which the fault had certainly taken effect."""
+        if self.record.are_faults_armed and fault.event["type"] != "pause_router":
+            return fault.earliest
+        return fault.latest + self.record.max_fault_delay_s
+
+    def is_noticed(self, link, outage):
+        """A loss that ends before any router notices it is not recorded."""
+        start, end = self.get_strike_time(outage.start), outage.end.earliest
+        return end - start > DETECTION_DEADLINE_S or any(
+            start <= time <= end for time in self.record.adjacency_losses.get(link, ()))
+
+    def list_certain_downtime(self, router, segments):
+        """A router publishes no event before its catch-up, so a kill counts only until its next start."""
+        for index, segment in enumerate(segments):
+            exists_around = 0 < index < len(segments) - 1 and "deleted" not in (
+                segments[index - 1].state, segments[index + 1].state)
+            if segment.state == "down":
+                yield segment.start, segment.end, "its down event"
+            elif segment.state == "dead" and exists_around:
+                delay_s = 0 if self.record.are_faults_armed else self.record.max_fault_delay_s
+                end = min(kill.end.latest for kill in self.list_kills(router)
+                          if kill.end.latest > segment.start)
+                if segment.start + delay_s < end:
+                    yield segment.start + delay_s, end, "its head-end's kill"
+            for link in segment.path:
+                for outage in self.timeline.link_outages.get(link, ()):
+                    start = max(segment.start, self.get_strike_time(outage.start))
+                    end = min(segment.end, outage.end.earliest)
+                    if start < end and self.is_noticed(link, outage):
+                        yield start, end, f"{outage.start.event} on {link}"
+
+    def list_possible_downtime(self, segments, lead_s):
+        """A path counts as hit by a fault that strikes up to `lead_s` after the tunnel has left it."""
+        for segment in segments:
+            if segment.state == "dead":
+                yield segment.start - MAX_HEAD_END_LEAD_S - self.record.max_fault_delay_s, segment.end
+            elif segment.state == "down":
+                yield segment.start - DETECTION_DEADLINE_S, segment.end
+            for link in segment.path:
+                for outage in self.timeline.link_outages.get(link, ()):
+                    noticed_by = outage.end.latest + self.record.max_fault_delay_s + DETECTION_DEADLINE_S
+                    if outage.start.earliest < segment.end + lead_s and segment.start < noticed_by:
+                        yield outage.start.earliest - DETECTION_DEADLINE_S, min(segment.end, noticed_by)
+
+    def list_unrecorded_service(self, router, name):
+        """The record of a tunnel that is deleted just before a crash ends at the last heartbeat."""
+        last_state = self.record.tunnel_states[router, name][-1]
+        is_saved = last_state.state != "deleted" and name in self.final_names.get(router, (name,))
+        return [(kill.start.earliest - MAX_HEAD_END_LEAD_S, math.inf) for kill in self.list_kills(router)
+                if not is_saved and last_state.time < kill.end.earliest]
+
+    def check_completeness(self):
+        """No outage is missing or too short, unless its time is declared unknown."""
+        for router, name in self.record.tunnel_states:
+            if router not in self.unknown_intervals:
+                continue
+            stored = list(map(get_interval, self.outages.get((router, name), ())))
+            unknown = self.unknown_intervals[router] + self.list_unrecorded_service(router, name)
+            for start, end, origin in self.list_certain_downtime(router, self.list_segments(router, name)):
+                usual_end, end = (max(start, min(end, self.record.last_change) - slice_s)
+                                  for slice_s in (USUAL_SLICE_S, MAX_SLICE_S))
+                if find_uncovered_time(start, end, stored) is None:
+                    self.figures["downtimes_with_an_outage"] += 1
+                    self.figures["downtimes_with_a_long_last_slice"] += (
+                        find_uncovered_time(start, usual_end, stored) is not None)
+                elif (time := find_uncovered_time(start, end, stored + unknown)) is None:
+                    self.figures["downtimes_declared_unknown"] += 1
+                else:
+                    yield (f"{router}/{name} has no outage at {time:.3f}, within {start:.3f} to {end:.3f} "
+                           f"of {origin}")
+
+    def check_soundness(self):
+        """A working tunnel has no outage, and an outage names only links that failed."""
+        for (router, name), outages in self.outages.items():
+            segments = self.list_segments(router, name)
+            possible = list(self.list_possible_downtime(segments, MAX_SILENT_LEAD_S))
+            on_failed_paths = list(self.list_possible_downtime(segments, 0))
+            for outage in outages:
+                self.figures[f"outages_with_cause_{outage['cause']}"] += 1
+                start, end = get_interval(outage)
+                if (time := find_uncovered_time(start, end - MAX_ROUNDING_S, possible)) is not None:
+                    yield f"{router}/{name} worked at {time:.3f}, but has the outage {outage}"
+                elif find_uncovered_time(start, end - MAX_ROUNDING_S, on_failed_paths) is not None:
+                    self.figures["outages_of_a_path_left_just_before_its_fault"] += 1
+                earliest = start - self.record.max_fault_delay_s - DETECTION_DEADLINE_S
+                for link in outage["links"]:
+                    if not self.timeline.may_overlap(self.timeline.link_outages[link], earliest,
+                                                     end + MAX_SILENT_LEAD_S):
+                        yield f"{router}/{name}: {link} had no fault, but the outage {outage} names it"
+
+    def check_unknown_periods(self):
+        """Only a router that has lost its disk declares a part of the run unknown."""
+        run_start = min((call.sent for call in self.record.calls), default=0)
+        for router, intervals in self.unknown_intervals.items():
+            disk_loss = max((kill.end.latest for kill in self.list_kills(router)
+                             if kill.end.event.get("disk", "kept") != "kept"), default=run_start)
+            yield from (f"{router} kept its disk after {disk_loss:.3f}, but has no record from {start:.3f} "
+                        f"to {end:.3f}" for start, end in intervals if start > disk_loss)
+
+    def check_availability(self):
+        """A report's downtime is the sum of the listed outages."""
+        for call in self.record.select_replies("/v1/availability"):
+            report_end = int(call.path.rpartition("=")[2]) / 1e6
+            for row in call.reply["tunnels"]:
+                self.figures["availability_rows"] += 1
+                intervals = map(get_interval, self.outages.get((call.router, row["name"]), ()))
+                expected_s = sum(max(0, min(end, report_end) - start) for start, end in intervals)
+                if (abs(row["downtime_us"] / 1e6 - expected_s) > MAX_ROUNDING_S
+                        or row["downtime_us"] + row["unknown_us"] > row["service_us"]):
+                    yield f"{call.router} lists outages of {expected_s:.6f} s, but reports {row}"
