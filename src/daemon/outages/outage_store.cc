@@ -306,8 +306,8 @@ OutageStore::OpenOutage OutageStore::insert_outage(const OutageUpdate& update) {
         {outage.start,
          from_unix_us(
              query_integer("SELECT max(end) FROM outages WHERE name = ? AND end <= ?", {update.name, limit})),
-         from_unix_us(query_integer("SELECT start FROM tunnels WHERE name = ? AND end = ? AND start <= ?",
-                                    {update.name, kOpenEnd, limit}))});
+         from_unix_us(query_integer("SELECT max(start) FROM tunnels WHERE name = ? AND start <= ?",
+                                    {update.name, limit}))});
   }
   run_sql("INSERT INTO outages (name, customer, bandwidth_mbps, start, end) VALUES (?, ?, ?, ?, ?)",
           {update.name, update.customer, update.bandwidth_mbps, to_unix_us(outage.start),

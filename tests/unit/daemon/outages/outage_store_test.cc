@@ -141,6 +141,22 @@ TEST_F(OutageStoreTest, OutageLastsThroughACrashAndKeepsItsCause) {
   EXPECT_EQ(read_page().outages.at(0).cause, "link_failure");
 }
 
+TEST_F(OutageStoreTest, CrashOutageOfADeletedTunnelDoesNotPrecedeItsCreation) {
+  advance_time(2s);
+  const UnixTime creation_time = now.wall;
+  ASSERT_TRUE(store->write_batch({.now = now, .periods = {{Kind::kStarted, "u", "", now.wall}}}, limits));
+  advance_time(1s);
+  start_process({.periods = {{Kind::kLoaded, "u", ""}, {Kind::kEnded, "u", "", now.wall}},
+                 .outages = {{.number = 1,
+                              .name = "u",
+                              .start = now.wall,
+                              .end = now.wall,
+                              .cause = ChangeCause::kStart,
+                              .precedes_session = true}}});
+
+  EXPECT_EQ(read_page().outages.at(0).start, creation_time);
+}
+
 TEST_F(OutageStoreTest, TunnelThatIsLoadedUpHasNoOutage) {
   advance_time(1s);
   start_process({.periods = {{Kind::kLoaded, "t", "Acme"}}});
