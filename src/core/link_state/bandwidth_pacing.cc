@@ -54,6 +54,15 @@ bool is_negligible_change(const EdgeDetails& advertised, const LocalLinkState& c
                             });
 }
 
+bool is_uncritical_change(const EdgeDetails& advertised, const LocalLinkState& current) {
+  const auto [min_free_mbps, max_free_mbps] = std::minmax<Mbps>(
+      {advertised.unreserved_mbps[kLowestPriority], current.unreserved_mbps[kLowestPriority]});
+  const bool has_room = 100 * min_free_mbps >= kNearlyFullPercent * current.reservable_mbps &&
+                        2 * min_free_mbps >= max_free_mbps;
+  return current.reservable_mbps == advertised.reservable_mbps && current.load_mbps == advertised.load_mbps &&
+         (has_room || std::ranges::equal(advertised.unreserved_mbps, current.unreserved_mbps));
+}
+
 TimePoint get_advertisement_time(Urgency urgency, Instant now, const Timers& timers, RouterId router,
                                  std::size_t router_count) {
   const Duration interval = timers.bandwidth_pacing_interval;

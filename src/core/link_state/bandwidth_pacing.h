@@ -15,12 +15,15 @@ enum class Urgency : std::uint8_t {
 
 Urgency classify_change(const EdgeDetails& advertised, const LocalLinkState& current, bool is_usable);
 
-// How long such a change may wait while a large network keeps changing.
+// How long a change may wait while a large network keeps changing, or while its router is overloaded.
 inline constexpr Duration kMaxPostponement = std::chrono::seconds(5);
 
 // Whether the change is within the threshold at every priority, and frees nothing that a down tunnel of up to
 // `needed_mbps` could lack.
 bool is_negligible_change(const EdgeDetails& advertised, const LocalLinkState& current, Mbps needed_mbps);
+
+// Whether the link was and is far from full, so that the stale view leads to nearly the same paths.
+bool is_uncritical_change(const EdgeDetails& advertised, const LocalLinkState& current);
 
 // Returns the first tick after `now` on which `router` advertises a change of `urgency`. In a large network,
 // routers take turns with their minor changes, which bounds the size of a round.

@@ -186,18 +186,24 @@ void Originator::check_bandwidth() {
 }
 
 // Large increases show that the network keeps changing. They are never late themselves, so the exact values
-// follow within two ticks after the last change.
+// follow within two ticks after the last change. On a saturated machine, a record from each router on each tick
+// takes the CPU time that evidence needs. See journal/overload.md.
 bool Originator::may_postpone_bandwidth() {
   const Duration interval = timers_.bandwidth_pacing_interval;
-  if (!synchronizer_.is_network_large() || has_unadvertised_need_ ||
-      last_large_increase_at_ + interval < context_.now.monotonic ||
+  const bool is_overloaded = context_.overload.is_batching();
+  const bool is_changing_network =
+      synchronizer_.is_network_large() && last_large_increase_at_ + interval >= context_.now.monotonic;
+  if ((!is_overloaded && !is_changing_network) || has_unadvertised_need_ ||
       get_next_tick(context_.now, interval) > unadvertised_since_ + kMaxPostponement) {
     return false;
   }
   const Graph& graph = database_.get_graph();
   const Mbps needed_mbps = database_.get_needed_mbps();
   return std::ranges::all_of(graph.get_node(get_own_node()).out_edges, [&](EdgeIndex edge) {
-    return is_negligible_change(graph.get_details(edge), source_(graph.get_details(edge).link), needed_mbps);
+    const EdgeDetails& advertised = graph.get_details(edge);
+    const LocalLinkState current = source_(advertised.link);
+    return (is_overloaded && is_uncritical_change(advertised, current)) ||
+           (is_changing_network && is_negligible_change(advertised, current, needed_mbps));
   });
 }
 
