@@ -186,8 +186,8 @@ void Originator::check_bandwidth() {
 }
 
 // Large increases show that the network keeps changing. They are never late themselves, so the exact values
-// follow within two ticks after the last change. On a saturated machine, a record from each router on each tick
-// takes the CPU time that evidence needs. See journal/overload.md.
+// follow within two ticks after the last change. On a saturated machine, a record from each router on each
+// tick takes the CPU time that evidence needs. See journal/overload.md.
 bool Originator::may_postpone_bandwidth() {
   const Duration interval = timers_.bandwidth_pacing_interval;
   const bool is_overloaded = context_.overload.is_batching();

@@ -318,6 +318,22 @@ TEST_F(OverloadTest, LateRouterAdvertisesALoadWithinOnePacingInterval) {
   EXPECT_THAT(loads, testing::ElementsAre(100, 0));
 }
 
+TEST_F(OverloadTest, LateRouterPostponesTheRecordOfALinkWithRoomForUpToFiveSeconds) {
+  start_network({{"ab"}});
+  const auto count_records = [this] { return get_status("a").counters.at("records_originated"); };
+  run_with_late_routers(3s);
+  const std::uint64_t initial_count = count_records();
+  submit_put("a/small", {.tail_end = "b", .bandwidth_mbps = 10});
+  run_with_late_routers(3s);
+  EXPECT_EQ(count_records(), initial_count);
+  run_with_late_routers(2500ms);
+  EXPECT_EQ(count_records(), initial_count + 1);
+
+  submit_put("a/large", {.tail_end = "b", .bandwidth_mbps = 950});
+  run_with_late_routers(1500ms);
+  EXPECT_EQ(count_records(), initial_count + 2);
+}
+
 TEST_F(OverloadTest, PassAfterALinkPenaltyIsPendingWorkOnceItIsOverdue) {
   start_network(make_diamond());
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});

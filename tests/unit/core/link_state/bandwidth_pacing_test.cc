@@ -61,6 +61,24 @@ TEST(BandwidthPacingTest, ChangeIsNegligibleWithinTwoPercentUnlessADownTunnelNee
   EXPECT_FALSE(is_negligible(10'000, 0, 1));
 }
 
+TEST(BandwidthPacingTest, ChangeIsUncriticalWhileTheLinkIsFarFromFull) {
+  const auto is_uncritical = [](std::int32_t advertised_mbps, Mbps current_mbps, Mbps load_mbps = 0) {
+    EdgeDetails advertised{.capacity_mbps = kCapacityMbps, .reservable_mbps = kCapacityMbps};
+    advertised.unreserved_mbps.fill(advertised_mbps);
+    LocalLinkState current{.reservable_mbps = kCapacityMbps, .load_mbps = load_mbps};
+    current.unreserved_mbps.fill(current_mbps);
+    return is_uncritical_change(advertised, current);
+  };
+  EXPECT_TRUE(is_uncritical(20'000, 10'000));
+  EXPECT_TRUE(is_uncritical(10'000, 20'000));
+  EXPECT_TRUE(is_uncritical(0, 0));
+  EXPECT_FALSE(is_uncritical(10'000, 9'999));
+  EXPECT_FALSE(is_uncritical(9'999, 10'000));
+  EXPECT_FALSE(is_uncritical(20'001, 10'000));
+  EXPECT_FALSE(is_uncritical(10'000, 20'001));
+  EXPECT_FALSE(is_uncritical(20'000, 20'000, 1));
+}
+
 TEST(BandwidthPacingTest, RoutersOfLargeNetworkTakeTurnsWithMinorChanges) {
   EXPECT_THAT(collect_delays_ms(Urgency::kMinor, 2000), ElementsAre(900));
   EXPECT_THAT(collect_delays_ms(Urgency::kMinor, 2001), ElementsAre(900, 1900));
