@@ -134,7 +134,8 @@ bool SegmentRepair::handle_abandoned_lsp(LspId lsp, std::span<const LinkId> lost
                        .hop_index = is_broken ? hop->path.hop_index : *lost_index,
                        .recorded_route = hop->path.explicit_route,
                        .planned_route = std::move(planned_route)};
-  if (is_broken && hop->path.round_trip >= kLongRoundTrip) {
+  // After a silent cut, the lease at this end of the link may expire later than the other end's.
+  if (error.hop_index == hop->path.hop_index && hop->path.round_trip >= kLongRoundTrip) {
     error.full_links = lifecycle_.list_full_links(hop->path.bandwidth_mbps);
     // The head-end would first try the planned route without preemption.
     if (error.planned_route && std::ranges::find_first_of(*error.planned_route, error.full_links, {}, {},

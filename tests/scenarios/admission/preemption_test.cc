@@ -19,8 +19,12 @@ TEST_F(Preemption, IsNotUsedWhileALongerPathHasRoom) {
   EXPECT_THAT(result.victims, IsEmpty());
 }
 
+// After a one-way cut, the router behind the link detects the failure first.
+class PreemptionCascade : public Scenario, public testing::WithParamInterface<CutMode> {};
+INSTANTIATE_TEST_SUITE_P(Cuts, PreemptionCascade, testing::Values(CutMode::kSilent, CutMode::kOneWay));
+
 // The tunnel of priority N fills link N, and may otherwise use only link N + 1. A round trip takes 900 ms.
-TEST_F(Preemption, CascadeThroughAllPrioritiesConvergesInTime) {
+TEST_P(PreemptionCascade, ThroughAllPrioritiesConvergesInTime) {
   std::vector<ScenarioLink> links{{.name = "ac", .capacity_mbps = 9000, .delay = 150ms},
                                   {.name = "bc", .capacity_mbps = 9000, .delay = 150ms},
                                   {.name = "cd", .capacity_mbps = 9000, .delay = 150ms},
@@ -40,7 +44,7 @@ TEST_F(Preemption, CascadeThroughAllPrioritiesConvergesInTime) {
   }
   wait_for_convergence();
 
-  cut_link("ef0", CutMode::kSilent);
+  cut_link("ef0", GetParam());
   wait_for_convergence();
 
   EXPECT_THAT(get_path("b/t7"), ElementsAre("bc", "cd", "de", "ef8"));
