@@ -201,6 +201,34 @@ def test_restore_swaps_tunnels_that_hold_each_others_paths(create_lab, tmp_path)
     assert get_paths(lab) == expected_paths
 
 
+def test_return_to_paths_moves_tunnels_that_block_nothing(create_lab, tmp_path):
+    """a/left and a/right must swap their links, and a/free can move make-before-break."""
+    lab = create_lab(make_topology([*(make_link("a", "b", name=name) for name in ("first", "second")),
+                                    make_link("b", "c")]))
+    tunnels = [("left", 8000, "first", "second"), ("right", 8000, "second", "first"),
+               ("free", 1000, "first", "second")]
+    for name, bandwidth_mbps, link, _ in tunnels:
+        restore_tunnel(lab, name, bandwidth_mbps, [link])
+    expected_paths = get_paths(lab)
+    lab.run("export", tmp_path / "backup")
+    for name in expected_paths:
+        lab.run("tunnel", "delete", f"a/{name}")
+    for name, bandwidth_mbps, _, other_link in tunnels:
+        restore_tunnel(lab, name, bandwidth_mbps, [other_link])
+
+    assert lab.run_json("apply", tmp_path / "backup", "--return-to-paths")["off_path"] == []
+    assert get_paths(lab) == expected_paths
+    events = lab.fetch("a", "tunnels/free")["history"]
+    assert [event for event in events if event["state"] == "down"] == []
+
+    lab.run("tunnel", "delete", "a/left")
+    lab.run("drain", "link", "second", "--wait")
+    result = lab.run("apply", tmp_path / "backup", "--return-to-paths", expected_status=1)
+    assert "2 tunnels did not return to their paths, such as a/left" in result.stderr
+    result = lab.run("apply", tmp_path / "backup/tunnels.csv", "--return-to-paths", expected_status=2)
+    assert "needs a backup with paths" in result.stderr
+
+
 def read_rows(path):
     with path.open(newline="", encoding="utf-8") as file:
         return list(csv.DictReader(file))

@@ -39,6 +39,10 @@ BackupRequests read_input(const ApplyOptions& options) {
                    fmt::format("--prune needs a complete backup; {} lacks the tunnels of {}", options.path,
                                input.missing_routers.begin()->first));
   }
+  if (options.changes.returns_to_paths && input.paths.empty()) {
+    throw CliError(ExitStatus::kUsage,
+                   fmt::format("--return-to-paths needs a backup with paths; {} has none", options.path));
+  }
   std::error_code ignored;
   const std::filesystem::path table_path = options.changes.is_backup
                                                ? options.path / std::filesystem::path("tunnels.csv")
@@ -165,14 +169,20 @@ ChangeResults execute_dry_run(Application& application, const ChangeJob& job,
   return predict_changes(job, reported, std::move(options), unanswered);
 }
 
-// Returns whether a row or a deletion has failed, or a tunnel is down that was up in the backup.
+// Returns whether a row or a deletion has failed, or a tunnel that was up in the backup is down or has failed
+// to return to its path.
 bool report_failures(const ApplyOptions& options, const ChangePlan& plan, const ChangeResults& results) {
   const std::size_t lost_count = list_lost_rows(plan, options.changes, results).size();
   if (lost_count > 0) {
     print_error_line(fmt::format("pomona: {} of the tunnels that were up in the backup {} down", lost_count,
                                  options.is_dry_run ? "may stay" : "stayed"));
   }
-  return lost_count > 0 || !results.row_errors.empty() || !results.deletion_errors.empty();
+  if (const std::vector<TunnelName>& names = results.off_path_tunnels; !names.empty()) {
+    print_error_line(fmt::format("pomona: {} tunnels did not return to their paths, such as {}/{}",
+                                 names.size(), names.front().head_end, names.front().name));
+  }
+  return lost_count > 0 || !results.off_path_tunnels.empty() || !results.row_errors.empty() ||
+         !results.deletion_errors.empty();
 }
 
 ExitStatus run_apply(Application& application, ApplyOptions options) {
@@ -251,6 +261,9 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
   if (options.changes.is_backup) {
     document.update({{"drains_saved", saved_drain_count}, {"drains_cleared", cleared_drain_count}});
   }
+  if (options.changes.returns_to_paths) {
+    document["off_path"] = encode_json(results.off_path_tunnels);
+  }
   const ExitStatus status = print_answers(application, std::move(document), unanswered, print_changes);
   return report_failures(options, plan, results) ? ExitStatus::kFailed : status;
 }
@@ -266,6 +279,11 @@ void add_apply_commands(Application& application) {
     command.add_option("FILE", options->path, "A table of tunnels, or a directory that export wrote")
         ->required();
     command.add_flag("--dry-run", options->is_dry_run, "Show what would change, and change nothing");
+    command
+        .add_flag(
+            "--return-to-paths", options->changes.returns_to_paths,
+            "Move every tunnel to its path in the backup. Tunnels that must swap paths are down for 2 s")
+        ->excludes("--dry-run");
     command.add_flag("--prune", options->changes.prunes, "First delete every tunnel that FILE lacks");
     command.add_flag("--yes", options->is_confirmed, "Do not ask before --prune deletes");
     command

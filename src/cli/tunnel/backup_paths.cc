@@ -22,6 +22,9 @@ struct RestoredTunnel {
   TunnelView view;
 
   [[nodiscard]] bool is_lost() const { return backup_path != nullptr && !view.is_up; }
+  [[nodiscard]] bool is_off_path() const {
+    return backup_path != nullptr && view.is_up && view.path != *backup_path;
+  }
 };
 
 // A tunnel that is down or off its path, and whose path in the backup is up.
@@ -131,9 +134,7 @@ class PathRestorer {
   // `must_wait` says that a down tunnel may come up without any request.
   void restore_paths(bool must_wait) {
     return_blockers(must_wait);
-    for (int count = 0;
-         count < kMaxReleaseCount && (has_lost_tunnel() || !held_names_.empty()) && release_blockers();
-         ++count) {
+    for (int count = 0; count < kMaxReleaseCount && may_need_release() && release_blockers(); ++count) {
       return_blockers(/*must_wait=*/true);
     }
     if (!held_names_.empty()) {
@@ -141,9 +142,26 @@ class PathRestorer {
       target_.sleep_for(kMaxTimeWithoutProgress);  // They may find other paths, or preempt.
       read_tunnels();
     }
+    results_.off_path_tunnels = list_off_path_tunnels();
   }
 
  private:
+  [[nodiscard]] bool may_need_release() const {
+    return has_lost_tunnel() || !held_names_.empty() || !list_off_path_tunnels().empty();
+  }
+
+  // Without ChangeOptions::returns_to_paths, any path serves. A tunnel that has been on its path may leave
+  // it again, as for a shorter one.
+  [[nodiscard]] std::vector<TunnelName> list_off_path_tunnels() const {
+    std::vector<TunnelName> names;
+    for (const RestoredTunnel& tunnel : tunnels_) {
+      if (options_.returns_to_paths && tunnel.is_off_path() && !on_path_rows_.contains(tunnel.row_index)) {
+        names.push_back(tunnel.name);
+      }
+    }
+    return names;
+  }
+
   [[nodiscard]] bool has_lost_tunnel() const {
     return std::ranges::any_of(tunnels_, &RestoredTunnel::is_lost);
   }
@@ -151,8 +169,7 @@ class PathRestorer {
   [[nodiscard]] std::set<TunnelName> list_pending_returns() const {
     std::set<TunnelName> names;
     for (const RestoredTunnel& tunnel : tunnels_) {
-      if (returning_names_.contains(tunnel.name) && tunnel.view.is_up &&
-          tunnel.view.path != *tunnel.backup_path) {
+      if (returning_names_.contains(tunnel.name) && tunnel.is_off_path()) {
         names.insert(tunnel.name);
       }
     }
@@ -194,7 +211,7 @@ class PathRestorer {
     for (const RestoredTunnel& tunnel : tunnels_) {
       restored.insert(tunnel.name);
     }
-    const ReleasePlan plan = plan_releases(state_, restored, options_.paths);
+    const ReleasePlan plan = plan_releases(state_, restored, options_.paths, list_off_path_tunnels());
     if (plan.released.empty()) {
       return false;
     }
@@ -252,6 +269,9 @@ class PathRestorer {
   }
 
   void record_state(const RestoredTunnel& tunnel) {
+    if (tunnel.view.is_up && !tunnel.is_off_path()) {
+      on_path_rows_.insert(tunnel.row_index);
+    }
     if (tunnel.view.is_up) {
       results_.down_reasons.erase(tunnel.row_index);
       up_rows_.insert(tunnel.row_index);
@@ -289,6 +309,7 @@ class PathRestorer {
   NetworkState state_;  // The tunnels of the rows' head-ends, and all links, as last read.
   std::vector<RestoredTunnel> tunnels_;
   std::set<std::size_t> up_rows_;         // Those that some read has shown up.
+  std::set<std::size_t> on_path_rows_;    // Those of them that some read has shown on their paths.
   std::set<TunnelName> held_names_;       // Down in the backup, and held down until the end.
   std::set<TunnelName> returning_names_;  // Those that a ReleasePlan has placed.
 };
@@ -322,7 +343,7 @@ void return_blockers_to_paths(ChangeTarget& target, const ChangeJob& job, Change
   }
   // No reply has waited for the verdict on these tunnels.
   const bool must_wait = !results.victims.empty() || has_unchanged_lost_tunnel(job);
-  if (must_wait || !results.down_reasons.empty()) {
+  if (must_wait || !results.down_reasons.empty() || job.options.returns_to_paths) {
     PathRestorer(target, job, results, unanswered).restore_paths(must_wait);
   }
 }

@@ -23,7 +23,8 @@ struct ChangeOptions {
   // A backup holds what routers had accepted, which may name an SRLG, a group or a partner that has since
   // gone. In a table that a person wrote, such a name is a misspelling.
   bool is_backup = false;
-  TunnelPaths paths;  // Those of a backup.
+  bool returns_to_paths = false;  // Every tunnel returns to `paths`, even if it blocks no other.
+  TunnelPaths paths;              // Those of a backup.
   TunnelPaths standby_paths;
 };
 

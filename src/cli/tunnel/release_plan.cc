@@ -115,12 +115,17 @@ class ReleasePlanner {
       lowest_priority = std::max(lowest_priority, tunnels_.at(name).view->spec.priority);
       partners.insert(groups_.partners.at(name).begin(), groups_.partners.at(name).end());
     }
-    for (auto& [name, tunnel] : tunnels_) {
-      if (!tunnel.is_down_in_backup && tunnel.can_release() &&
-          (tunnel.view->spec.priority <= lowest_priority || partners.contains(name))) {
-        undo_log_ = {{&tunnel, exchange_links(tunnel, {})}};
-        try_placement(&tunnel);
+    for (const auto& [name, tunnel] : tunnels_) {
+      if (tunnel.view->spec.priority <= lowest_priority || partners.contains(name)) {
+        place_up_tunnel(name);
       }
+    }
+  }
+
+  void place_up_tunnel(const TunnelName& name) {
+    if (PlannedTunnel& tunnel = tunnels_.at(name); !tunnel.is_down_in_backup && tunnel.can_release()) {
+      undo_log_ = {{&tunnel, exchange_links(tunnel, {})}};
+      try_placement(&tunnel);
     }
   }
 
@@ -233,9 +238,15 @@ class ReleasePlanner {
 }  // namespace
 
 ReleasePlan plan_releases(const NetworkState& network, const std::set<TunnelName>& restored,
-                          const TunnelPaths& backup_paths) {
+                          const TunnelPaths& backup_paths, std::span<const TunnelName> off_path_tunnels) {
+  const auto place_tunnels = [off_path_tunnels](ReleasePlanner& planner, bool respects_priorities) {
+    planner.place_down_tunnels(respects_priorities);
+    for (const TunnelName& name : off_path_tunnels) {
+      planner.place_up_tunnel(name);
+    }
+  };
   ReleasePlanner planner(network, restored, backup_paths);
-  planner.place_down_tunnels(/*respects_priorities=*/false);
+  place_tunnels(planner, /*respects_priorities=*/false);
   const std::vector<TunnelName> preempting_tunnels = planner.list_preempting_tunnels();
   if (preempting_tunnels.empty()) {
     return planner.make_plan();
@@ -246,7 +257,7 @@ ReleasePlan plan_releases(const NetworkState& network, const std::set<TunnelName
   }
   // The network has changed since the backup, and the priorities decide.
   ReleasePlanner cautious_planner(network, restored, backup_paths);
-  cautious_planner.place_down_tunnels(/*respects_priorities=*/true);
+  place_tunnels(cautious_planner, /*respects_priorities=*/true);
   return cautious_planner.make_plan();
 }
 

@@ -14,8 +14,8 @@ struct ReleasePlan {
 // `restored` are the tunnels of `network` that have the values of the backup, and only those are released.
 // A tunnel is released only if a down tunnel then fits on its path in `backup_paths`, and so does each
 // released tunnel that has one. A tunnel that was down in the backup must not return by preemption, so the
-// tunnels that kept it down may be placed too.
+// tunnels that kept it down may be placed too. So are `off_path_tunnels`.
 ReleasePlan plan_releases(const NetworkState& network, const std::set<TunnelName>& restored,
-                          const TunnelPaths& backup_paths);
+                          const TunnelPaths& backup_paths, std::span<const TunnelName> off_path_tunnels);
 
 }  // namespace pomona
