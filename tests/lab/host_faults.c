@@ -39,6 +39,13 @@ int fsync(int descriptor) {
   return (int)syscall(SYS_fsync, descriptor);
 }
 
+int fdatasync(int descriptor) {
+  if (strstr(read_descriptor_path(descriptor), "outages.") && has_fault("slow_outage_syncs")) {
+    usleep(1500000);
+  }
+  return (int)syscall(SYS_fdatasync, descriptor);
+}
+
 ssize_t write(int descriptor, const void* bytes, size_t size) {
   const char* path = read_descriptor_path(descriptor);
   if (strstr(path, "refused-reload") && has_fault("full_disk")) {

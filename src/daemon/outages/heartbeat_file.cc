@@ -23,7 +23,7 @@ std::uint64_t hash_heartbeat(const Heartbeat& heartbeat) {
 }  // namespace
 
 HeartbeatFile::HeartbeatFile(const std::filesystem::path& path)
-    : file_(::open(path.c_str(), O_RDWR | O_CREAT | O_DSYNC | O_CLOEXEC, 0600)) {
+    : file_(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
   if (!file_.is_open()) {
     throw std::system_error(errno, std::generic_category(), "open " + path.string());
   }
@@ -36,9 +36,10 @@ std::optional<Heartbeat> HeartbeatFile::read_heartbeat() const {
   return is_intact ? std::optional(stored.heartbeat) : std::nullopt;
 }
 
-void HeartbeatFile::write_heartbeat(const Heartbeat& heartbeat) {
+void HeartbeatFile::write_heartbeat(const Heartbeat& heartbeat, bool syncs) {
   const StoredHeartbeat stored{heartbeat, hash_heartbeat(heartbeat)};
-  if (::pwrite(file_.get(), &stored, sizeof(stored), 0) != sizeof(stored)) {
+  if (::pwrite(file_.get(), &stored, sizeof(stored), 0) != sizeof(stored) ||
+      (syncs && ::fdatasync(file_.get()) != 0)) {
     throw std::system_error(errno, std::generic_category(), "write the heartbeat");
   }
 }

@@ -81,6 +81,14 @@ tl::expected<void, std::string> OutageStore::write_batch(const OutageBatch& batc
 }
 
 void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limits) {
+  if (!connection_) {
+    open_files();
+  }
+  if (!syncs_) {
+    // A power loss may then undo the last transactions, but cannot corrupt the file.
+    connection_->execute_script("PRAGMA synchronous = NORMAL; PRAGMA wal_autocheckpoint = 0");
+    connection_->set_checkpoint_on_close(false);
+  }
   if (batch.session) {
     start_session(*batch.session, batch.now);
   }
@@ -103,7 +111,7 @@ void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limi
   }
   heartbeat_ = next;
   if (batch.recorded_until) {
-    heartbeat_file_->write_heartbeat(next);
+    heartbeat_file_->write_heartbeat(next, syncs_);
   }
 }
 
@@ -127,7 +135,7 @@ void OutageStore::handle_failure(const std::exception& error, const OutageBatch&
   if (std::optional<Heartbeat> stored = heartbeat_file_ ? heartbeat_file_->read_heartbeat() : std::nullopt) {
     stored->alive_until_unix_us = to_unix_us(batch.now.wall);
     try {
-      heartbeat_file_->write_heartbeat(*stored);
+      heartbeat_file_->write_heartbeat(*stored, syncs_);
     } catch (const std::system_error& heartbeat_error) {
       error_ += fmt::format("; {}", heartbeat_error.what());
     }
@@ -172,9 +180,6 @@ std::int64_t OutageStore::query_integer(const char* sql,
 }
 
 void OutageStore::start_session(const OutageSession& session, Instant now) {
-  if (!connection_) {
-    open_files();
-  }
   session_.emplace();
   const std::int64_t start = to_unix_us(session.start);
   const std::int64_t transaction_count = query_integer("SELECT transaction_count FROM progress");

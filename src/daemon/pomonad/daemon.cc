@@ -40,6 +40,7 @@ tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_
   handover = daemon.serve_until_stopped();
   if (handover) {
     // The evidence ages meanwhile, so no other destructor runs. That of the store would wait for the disk.
+    daemon.records_->disable_syncs();
     daemon.records_.reset();
     handover->start_error = execute_program(*handover, arguments);
   }

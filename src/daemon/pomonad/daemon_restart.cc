@@ -44,7 +44,8 @@ void Daemon::begin_restart(ReplyHandler handle_reply) {
 }
 
 bool Daemon::prepare_handover() {
-  const bool is_ready = host_.get_router().is_ready_for_handover() && running_reload_handlers_.empty();
+  const bool is_ready = host_.get_router().is_ready_for_handover() && running_reload_handlers_.empty() &&
+                        records_->is_writer_idle();
   if (!is_ready && api_pause_end_ == kNever) {
     return false;
   }

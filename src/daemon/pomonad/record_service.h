@@ -28,6 +28,9 @@ class RecordService final : public RecordBackend {
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   void add_counters(Counters& counters) const;
+  [[nodiscard]] bool is_writer_idle() const { return writer_state_.batch_count == 0; }
+  // Requires is_writer_idle(). The last pass then does not wait for the disk.
+  void disable_syncs() { store_.disable_syncs(); }
 
   void query_outages(RecordQuery query, Handler<OutagePage> handle_result) override;
   void query_availability(RecordQuery query, Handler<AvailabilityReport> handle_result) override;
