@@ -1,6 +1,6 @@
 # accepted_replica_changes_block_restart
 Status: fixed
-- **Found by:** the tester `leads`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Two accepted reloads removed two replicas, and after a restart the router stayed not ready.
 - **Cause:** Removals were counted against the last configuration, not against the set that serves.
 - **Fix:** The second reload is refused if either removed replica works. If both are dead, the own header records the accepted set in an

@@ -1,6 +1,6 @@
 # apply_confirms_tunnel_with_pending_deletion
 Status: fixed
-- **Found by:** the tester `connectors`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `apply` called a row unchanged and exited with 0, and an uncommitted deletion then removed its tunnel.
 - **Cause:** It trusted the list of tunnels, which hides pending writes.
 - **Fix:** Each unchanged row is repeated as a conditional write, which waits for any pending one and writes nothing to disk. With `--prune` or a backup, a router that is not ready also makes the command incomplete. The cost is one batch entry for each unchanged row.

@@ -1,6 +1,6 @@
 # apply_creates_tunnel_of_refused_row
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A row was reported as refused, but its tunnel was saved without `diverse_from`.
 - **Cause:** Nothing undid the first write of a row whose second write failed. A write without a response was also called refused.
 - **Fix:** The first write is undone, conditionally. A write that may have taken effect has the outcome `unknown`, which is new in the JSON output.

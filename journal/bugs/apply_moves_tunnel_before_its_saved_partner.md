@@ -1,6 +1,6 @@
 # apply_moves_tunnel_before_its_saved_partner
 Status: fixed
-- **Found by:** the tester `finale`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `apply` refused a row after a passing dry run.
 - **Cause:** The same attempt put a saved tunnel's first write in an earlier wave than the change of its saved partner.
 - **Fix:** That attempt is undone.

@@ -1,6 +1,6 @@
 # apply_overwrites_concurrent_change
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A table with every column silently undid another client's acknowledged change.
 - **Cause:** Its writes carried no revision.
 - **Fix:** Every write carries the revision that was read, also for a backup.

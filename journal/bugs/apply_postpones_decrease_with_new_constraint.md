@@ -1,6 +1,6 @@
 # apply_postpones_decrease_with_new_constraint
 Status: fixed
-- **Found by:** the tester `consumers`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A decrease that also changed a constraint went after a new row of a higher priority, which then preempted a third tunnel without need.
 - **Cause:** A decrease went first only if its constraints stayed the same.
 - **Fix:** It goes first if its present path meets the new constraints. A row that needs another path or names a new partner keeps its turn by priority, since it could take what a higher priority needs.

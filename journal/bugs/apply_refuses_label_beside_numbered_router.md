@@ -1,6 +1,6 @@
 # apply_refuses_label_beside_numbered_router
 Status: fixed
-- **Found by:** the tester `restores`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A table with the labels `New York` and `New York 2` was refused.
 - **Cause:** The fix of apply_maps_label_to_wrong_router took every suffix for that of a duplicate.
 - **Fix:** A label of the table that yields the suffixed name resolves the doubt. Without one, `apply` still asks for the name.

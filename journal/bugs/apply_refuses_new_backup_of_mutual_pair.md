@@ -1,6 +1,6 @@
 # apply_refuses_new_backup_of_mutual_pair
 Status: fixed
-- **Found by:** the tester `tables`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A table moves a saved tunnel, and creates one on the link that it leaves; the two rows name each other. The dry run passed, and `apply` refused both rows.
 - **Cause:** `diverse_from` must name an existing tunnel, so the new one is written first, beside the saved one's present path.
 - **Fix:** The first attempt was undone: it wrote the saved tunnel without its partner, and the way back could fail, which left the tunnel moved and without its diversity. Now, after both rows are refused and a preview finds two paths, the new tunnel is saved without `diverse_from`, then the saved one changes, and then the new one gets its `diverse_from`. After a refusal the new tunnel is deleted.

@@ -1,6 +1,6 @@
 # apply_refuses_row_that_later_wave_unblocks
 Status: fixed
-- **Found by:** the tester `tables`, a model, in random tables.
+- **Found by:** a tester, a model, in random tables.
 - **Symptom:** `apply` refused a row, and a repeat of the command saved it.
 - **Cause:** The row went before the change of its saved partner, or before a change that released its bandwidth. Each reordering of the waves had fixed some tables and broken others.
 - **Fix:** The waves stay as they are. Afterwards a refused row is repeated if a row of its chain was saved since, or a later wave changed a saved tunnel. So a table without a refusal sends the same requests as before. Cost: a refusal that stands takes one more wait for each wave that is repeated.

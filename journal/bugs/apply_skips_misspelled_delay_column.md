@@ -1,6 +1,6 @@
 # apply_skips_misspelled_delay_column
 Status: fixed
-- **Found by:** the tester `planner`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `max_dely` was skipped with a warning, and the bound was lost.
 - **Cause:** Titles were compared only with a column's first name.
 - **Fix:** They are compared with the aliases too, and a transposition counts as one edit.

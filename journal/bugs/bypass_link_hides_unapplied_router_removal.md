@@ -1,6 +1,6 @@
 # bypass_link_hides_unapplied_router_removal
 Status: fixed
-- **Found by:** the tester `lifecycle`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** One run replaced a router by a link between its neighbors, and was never installed. The next one undid that while the router was down,
   and gave it a new generation without consent, which erased its tunnels.
 - **Cause:** The removal counted as rolled out because the neighbors had the expected number of links.

@@ -1,6 +1,6 @@
 # client_sends_no_sni
 Status: fixed
-- **Found by:** the tester `connectors`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `pomona` could not reach a router behind a TLS proxy that selects its certificate by name.
 - **Cause:** The client set the name to verify, but sent no server name.
 - **Fix:** It sends a host name, and no IP address, as SNI.

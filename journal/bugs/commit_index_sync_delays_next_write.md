@@ -1,6 +1,6 @@
 # commit_index_sync_delays_next_write
 Status: fixed
-- **Found by:** the tester `replicas`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** With syncs of 100 ms, sequential writes took 205 ms each.
 - **Cause:** The fix of `no_preemption_without_quorum` wrote the commit index at once, so the next append waited for that sync.
 - **Fix:** The index waits for the next append for as long as the last sync took, at most 1 s. The median is 106 ms. Cost: a crash within two

@@ -1,6 +1,6 @@
 # concurrent_reload_gets_no_verdict
 Status: fixed
-- **Found by:** the tester `public`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Of two simultaneous `pomonad --reload`, one failed after 30 s.
 - **Cause:** The kernel merged the two signals, so the router knew one sender.
 - **Fix:** The router acknowledges each signal, and the command repeats its own until then. A real-time signal would end a router of the previous release, which still runs after a package upgrade.

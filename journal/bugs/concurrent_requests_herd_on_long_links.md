@@ -1,6 +1,6 @@
 # concurrent_requests_herd_on_long_links
 Status: open for requests that allow no detour
-- **Found by:** the tester `journeys`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Eight head-ends requested one tunnel each over eight empty parallel links, 450 ms away. One won in each round trip, and three got 503.
 - **Cause:** After a refusal all losers chose the same next link, and only restorations could be detoured.
 - **Fix:** A request that retries after 1.5 s may be detoured by the router that lacks room. Its path can then be longer than the shortest one, by up to 40% for each detour, until the next reoptimization. Requests with explicit hops or a diverse partner, or whose detour would be longer, still win one in each round trip, and the others get 503. There was no time for them.

@@ -1,6 +1,6 @@
 # config_check_ignores_silent_router
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `config check` said "takes no tunnel down" for the removal of a stopped router with a saved tunnel.
 - **Cause:** The prediction discarded the routers that did not answer.
 - **Fix:** The command names them, and exits with 1. Routers that only the new topology has are not counted.

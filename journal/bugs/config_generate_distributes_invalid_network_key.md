@@ -1,6 +1,6 @@
 # config_generate_distributes_invalid_network_key
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A network key that was too short, or readable by all, reached every host.
 - **Cause:** It was copied without being checked.
 - **Fix:** `check_secrets` validates all secrets before any file changes.

@@ -1,6 +1,6 @@
 # config_generate_reverts_edited_private_key_path
 Status: fixed
-- **Found by:** the tester `upgrades`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** An edit of only `private_key_file` was silently reverted.
 - **Cause:** The certificate's path decided for both.
 - **Fix:** An edited key path stays. A router that moves gets its new host's key, with a message.

@@ -1,6 +1,6 @@
 # dashboard_revives_router_that_stopped_between_calls
 Status: fixed
-- **Found by:** the tester `gateway`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A router that fell silent between the two calls of a round read as ready, with its tunnels up, 10 s later for one round.
 - **Cause:** The status was kept however late the second call failed.
 - **Fix:** The status is dropped if the second call gets no response, or gets it later than one polling interval.

@@ -1,6 +1,6 @@
 # disk_from_before_upgrade_reads_as_other_network
 Status: fixed
-- **Found by:** the tester `origins`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Two routers were upgraded from 0.1.0, and had no `network_id` yet. The replica returned to its disk from before the upgrade. The owner stayed not
   ready, and blamed another network. 0.2.0 started by itself. `recover` ends the stop without a loss.
 - **Cause:** The fix of `foreign_directory_without_network_id_overwrites_log` stops if the own copy is epochs ahead of all replicas and these have no origin. It

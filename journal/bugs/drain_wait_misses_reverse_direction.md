@@ -1,6 +1,6 @@
 # drain_wait_misses_reverse_direction
 Status: fixed
-- **Found by:** the tester `clients`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `drain srlg --wait` said "Drained" with a tunnel still on a link whose SRLG only one end lists.
 - **Cause:** Only the ledgers of the routers that list the SRLG were read.
 - **Fix:** The ledgers of both ends of each link are read.

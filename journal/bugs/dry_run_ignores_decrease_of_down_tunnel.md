@@ -1,6 +1,6 @@
 # dry_run_ignores_decrease_of_down_tunnel
 Status: fixed
-- **Found by:** the tester `gateway`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The dry run refused a row that fits beside a down tunnel which the table decreases.
 - **Cause:** The model let that tunnel return with its old bandwidth, and keep it.
 - **Fix:** A down tunnel that the table decreases does not return in the model.

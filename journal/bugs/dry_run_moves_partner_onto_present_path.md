@@ -1,6 +1,6 @@
 # dry_run_moves_partner_onto_present_path
 Status: fixed
-- **Found by:** the tester `consumers`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `apply --prune --dry-run` passed a row whose partner could only move onto the row's present path. The real run deleted, and then refused the row.
 - **Cause:** The model let the partner ignore the path that the row's tunnel keeps until its change ends. The preview did the same if the partner's row changed only its description.
 - **Fix:** The partner's move avoids that path. A partner with only a new description is previewed as unchanged.

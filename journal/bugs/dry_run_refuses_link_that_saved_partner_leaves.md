@@ -1,6 +1,6 @@
 # dry_run_refuses_link_that_saved_partner_leaves
 Status: fixed
-- **Found by:** the tester `consumers`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The dry run refused a saved pair of which one tunnel takes the full link that the other leaves. The real run applied it.
 - **Cause:** A preview gives neither row the bandwidth that the other releases.
 - **Fix:** The dry run admits both if, in its model, one can go first and leave the other a path.

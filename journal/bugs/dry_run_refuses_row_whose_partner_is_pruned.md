@@ -1,6 +1,6 @@
 # dry_run_refuses_row_whose_partner_is_pruned
 Status: fixed
-- **Found by:** the tester `tables`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The dry run refused a row for a diverse partner that `--prune` deletes.
 - **Cause:** Since the fix of dry_run_moves_no_partner_onto_freed_bandwidth the model found a path before the deletion too, so the preview's refusal stood.
 - **Fix:** The model alone decides a refused row that a deleted tunnel names.

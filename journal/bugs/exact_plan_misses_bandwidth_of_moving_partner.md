@@ -1,6 +1,6 @@
 # exact_plan_misses_bandwidth_of_moving_partner
 Status: fixed
-- **Found by:** the tester `planner`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** An `exact` plan listed a diverse tunnel as down that its head-end restored.
 - **Cause:** The model lacked the head-end's search in which the partner moves first.
 - **Fix:** `HeadEndModel::move_partner` has each stage of the head-end.

@@ -1,6 +1,6 @@
 # export_hangs_under_flock_of_directory
 Status: fixed
-- **Found by:** the tester `restores`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `flock DIR pomona export DIR --replace` never ended.
 - **Cause:** The fix of concurrent_exports_destroy_backup locked the directory itself.
 - **Fix:** It locks the file `.pomona-lock`, which stays in the directory.

@@ -1,6 +1,6 @@
 # failed_apply_leaves_tunnel_moved_without_partner
 Status: fixed
-- **Found by:** the tester `finale`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** After a refusal, `apply` left a saved tunnel moved and without its `diverse_from`.
 - **Cause:** The attempt at apply_refuses_new_backup_of_mutual_pair first wrote the tunnel without its partner, and writing its saved values back could fail.
 - **Fix:** That attempt is undone.

@@ -1,6 +1,6 @@
 # follow_error_is_not_json
 Status: fixed
-- **Found by:** the tester `clients`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `--json events --follow` failed without a document.
 - **Cause:** The error was only printed as text.
 - **Fix:** The last line is an object with `error`.

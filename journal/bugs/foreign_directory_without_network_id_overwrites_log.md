@@ -1,6 +1,6 @@
 # foreign_directory_without_network_id_overwrites_log
 Status: fixed
-- **Found by:** the tester `leads`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** In a network without `network_id`, one start on a namesake's data directory overwrote all replicas.
 - **Cause:** Nothing identified such a log, so the higher epoch won. The replicas' copies in that directory did the same to their owners.
 - **Fix:** The header's optional `origin_epoch` identifies it. Catch-up stops if the best state lacks the origin of the own copy or of a

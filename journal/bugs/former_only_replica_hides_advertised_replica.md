@@ -1,6 +1,6 @@
 # former_only_replica_hides_advertised_replica
 Status: fixed
-- **Found by:** the tester `durability`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** While a single replica was being changed back to a former one, a start on an empty disk adopted the outdated copy.
 - **Cause:** Advertised copies counted only if no other had a state.
 - **Fix:** They carry the epoch of their replica set, and a later one stops the start.

@@ -1,6 +1,6 @@
 # full_disk_restart_applies_refused_file
 Status: fixed
-- **Found by:** the tester `leads`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A file that was refused while the disk was full was applied by the next restart.
 - **Cause:** The record was written once, and a failure was only logged.
 - **Fix:** The router keeps `refused-reload.spare`, a record that refuses every change of the settings. A refusal first renames it, which needs no space, and then writes the exact record until that succeeds. On a disk that refuses even the rename, only the repetition helps.

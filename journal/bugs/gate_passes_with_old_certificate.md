@@ -1,6 +1,6 @@
 # gate_passes_with_old_certificate
 Status: fixed
-- **Found by:** the tester `upgrades`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The gate passed although a host had missed the reload of its new certificate, and pruning then cut its API off.
 - **Cause:** It compared only links and the numbers of secrets.
 - **Fix:** It also compares the new `api_certificate_digest` and `settings_digest` of the status.

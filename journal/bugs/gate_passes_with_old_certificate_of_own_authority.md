@@ -1,6 +1,6 @@
 # gate_passes_with_old_certificate_of_own_authority
 Status: fixed
-- **Found by:** the tester `durability`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The gate passed although a router served its replaced certificate, if the chain's intermediate expired first.
 - **Cause:** It compared only the chain's expiry.
 - **Fix:** It compares a digest of the chain.

@@ -1,6 +1,6 @@
 # group_on_down_link_is_unknown
 Status: fixed
-- **Found by:** the tester `map`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Excluding a group that a down link had just joined got 400.
 - **Cause:** That change did not invalidate the cache of groups.
 - **Fix:** The check reads the graph, without a cache.

@@ -1,6 +1,6 @@
 # host_rename_distrusts_running_host
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** After a run that renamed a host, every command failed there with "certificate verify failed", for good if a router then refused its file.
 - **Cause:** The old name's certificate left `trusted.pem` at once, and a refused file did not change the certificate.
 - **Fix:** A renamed host keeps its certificate, and one stays trusted while a router may run at its address. A router also takes the certificate of a refused file.

@@ -1,6 +1,6 @@
 # host_rename_erases_log_of_returning_router
 Status: fixed
-- **Found by:** the tester `review`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A removed router that still ran got a new generation, and lost its log, if the run that brought it back also renamed its host.
 - **Cause:** It was asked at an address that was derived from the new plan, or not at all.
 - **Fix:** Its placement keeps the addresses at which it may run, and it is asked there. An answer of 401 counts as running too.

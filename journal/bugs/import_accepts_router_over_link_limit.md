@@ -1,6 +1,6 @@
 # import_accepts_router_over_link_limit
 Status: fixed
-- **Found by:** the tester `stress`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The import accepted a router with 300 links.
 - **Cause:** Only parallel links were counted.
 - **Fix:** The import and the topology reader count the links of each router.

@@ -1,6 +1,6 @@
 # import_copies_reverse_values_unlisted
 Status: fixed
-- **Found by:** the tester `planner`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A direction took values from its reverse under "Nothing was assumed".
 - **Cause:** The merge reported nothing.
 - **Fix:** It is listed and documented.

@@ -1,6 +1,6 @@
 # import_makes_router_of_placeholder
 Status: fixed
-- **Found by:** the tester `planner`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `TBD` at the end of a link became a router, and with it a path that does not exist.
 - **Cause:** The ends were not checked for placeholders.
 - **Fix:** Such a row is an error, like one with an empty end.

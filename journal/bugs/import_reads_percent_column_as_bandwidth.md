@@ -1,6 +1,6 @@
 # import_reads_percent_column_as_bandwidth
 Status: fixed
-- **Found by:** the tester `planner`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `Reservable (%)` was read as a bandwidth, and `Cost ($)` as the metric.
 - **Cause:** Normalization removed the signs as punctuation.
 - **Fix:** It keeps percent and currency signs, so such columns are listed as ignored.

@@ -1,6 +1,6 @@
 # intermediate_certificate_expires_without_alert
 Status: fixed
-- **Found by:** the tester `connectors`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The metric and `--check` ignored the expiry of an intermediate certificate.
 - **Cause:** Only the first certificate of the file was read.
 - **Fix:** The validity is the period in which the whole chain is valid. `--check` warns of a later certificate, but does not fail: see

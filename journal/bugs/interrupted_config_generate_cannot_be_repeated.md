@@ -1,6 +1,6 @@
 # interrupted_config_generate_cannot_be_repeated
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The repeat of an interrupted run was refused for replacing a second replica.
 - **Cause:** The routers were compared with the old files, so the rollout counted as complete.
 - **Fix:** Their replicas are compared with `plan.json`.

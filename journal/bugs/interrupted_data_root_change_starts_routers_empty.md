@@ -1,6 +1,6 @@
 # interrupted_data_root_change_starts_routers_empty
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The repeat of an interrupted change of `--data-root` kept the old directories, and every router started empty.
 - **Cause:** The files were changed only if the option differed from `plan.json`, which was written first.
 - **Fix:** The plan is saved with its `pending_changes`: the files to rename, the new settings and a new data root. The next run completes them.

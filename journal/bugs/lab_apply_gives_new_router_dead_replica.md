@@ -1,6 +1,6 @@
 # lab_apply_gives_new_router_dead_replica
 Status: fixed
-- **Found by:** the tester `rollouts`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `lab apply` gave a new router a dead replica, and waited for it.
 - **Cause:** The placement was not told which routers do not run.
 - **Fix:** They are chosen last.

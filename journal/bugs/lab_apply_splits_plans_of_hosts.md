@@ -1,6 +1,6 @@
 # lab_apply_splits_plans_of_hosts
 Status: fixed
-- **Found by:** the tester `upgrades`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** With one router killed, `lab apply` wrote different plans on the hosts of a lab.
 - **Cause:** Each host kept its own silent routers out of new replica sets.
 - **Fix:** Only a lab with one host does that.

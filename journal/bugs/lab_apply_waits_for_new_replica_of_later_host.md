@@ -1,6 +1,6 @@
 # lab_apply_waits_for_new_replica_of_later_host
 Status: open for a router that lacks two caught-up replicas of its new set
-- **Found by:** the tester `lifecycle`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Run on one host after the other, `lab apply` waited 30 s and failed on each host before that of a new router, without naming the cause.
 - **Cause:** It waits until each new replica has caught up, and only the new router's own host starts it.
 - **Fix:** In part. A new router joins a replica set last. If it is the only member that is missing, and its host has not started it, the command goes on:

@@ -1,6 +1,6 @@
 # lab_up_drops_router_silently
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `lab up` with a topology that lacked or renamed a router ran without its tunnels, with status 0. It also moved a new router's existing data directory aside.
 - **Cause:** The topology was not compared with the lab's data.
 - **Fix:** Both need `--accept-data-loss` or `--fresh`, and the refusal names the routers.

@@ -1,6 +1,6 @@
 # lab_up_with_wrong_topology_blocks_later_starts
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** After one `lab up` with a much smaller topology, the lab never started again.
 - **Cause:** The failed start saved a plan and files in which a router had lost two replicas.
 - **Fix:** `lab up` refuses such a topology before it changes a file.

@@ -1,6 +1,6 @@
 # large_head_end_stalls_on_link_loss
 Status: open, with a shorter stall
-- **Found by:** the tester `stress`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The cut of a link with 200,000 tunnels of one head-end stalled it for over 2 s, and cost a healthy adjacency.
 - **Cause:** One slice released and failed every hop, and published, tore down and queued every tunnel.
 - **Fix:** A slice releases or fails 4,096 hops and takes 1,024 tunnels down. The other tunnels read as down at once, and their events follow in later slices. A profile then showed two more long passes, over the hops and over the tunnels that await a repair. Each now takes 20,000 in a slice. With 200,000 tunnels, ten times the default limit, three alternating runs stalled for 0.55, 0.30 and 0.38 s before, the first with a lost adjacency, and for 0.30, 0.18 and 0.18 s after. With 20,000 tunnels the stall is 0.01 s.

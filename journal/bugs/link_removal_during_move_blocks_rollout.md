@@ -1,6 +1,6 @@
 # link_removal_during_move_blocks_rollout
 Status: fixed
-- **Found by:** the tester `lifecycle`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** One rollout removed a link and moved the router on the only other path. The link's ends refused their files for good.
 - **Cause:** The tunnel could not move, since only the refused file had the address of that router.
 - **Fix:** That of `added_replica_during_move_blocks_rollout`.

@@ -1,6 +1,6 @@
 # memory_grows_with_past_partners
 Status: fixed
-- **Found by:** the tester `storage`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Memory grew with each partner that was deleted and replaced by one of another name.
 - **Cause:** A pair outlived its deleted tunnel, also after the survivor had stopped naming it.
 - **Fix:** The table derives the pairs of a tunnel from its saved request, its change and its LSPs whenever these change.

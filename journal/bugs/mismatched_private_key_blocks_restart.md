@@ -1,6 +1,6 @@
 # mismatched_private_key_blocks_restart
 Status: fixed
-- **Found by:** the tester `connectors`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A certificate with the wrong key was distributed. The host then reloaded no secret, and its routers could not restart.
 - **Cause:** `config generate` never read the key, and the daemon loaded tokens, keys and certificate all or nothing.
 - **Fix:** `config generate` refuses the pair before it changes a file. The daemon applies the other secrets without the certificate.

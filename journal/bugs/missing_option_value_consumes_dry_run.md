@@ -1,6 +1,6 @@
 # missing_option_value_consumes_dry_run
 Status: fixed
-- **Found by:** the tester `public`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `apply --prune --refused $UNSET --dry-run` deleted tunnels.
 - **Cause:** CLI11 takes the next argument for the value, even if it is an option.
 - **Fix:** In every command, a separate value that looks like an option is a usage error. `--description=--text` still passes one.

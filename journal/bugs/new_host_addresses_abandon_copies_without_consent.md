@@ -1,6 +1,6 @@
 # new_host_addresses_abandon_copies_without_consent
 Status: fixed
-- **Found by:** the tester `review`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** New addresses for four hosts abandoned all copies of a log, without consent.
 - **Cause:** A router counted as keeping its disk if its host's name stayed.
 - **Fix:** A disk belongs to an address. Readdressing three hosts whose disks stay now needs `--accept-data-loss` too.

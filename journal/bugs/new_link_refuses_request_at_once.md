@@ -1,6 +1,6 @@
 # new_link_refuses_request_at_once
 Status: fixed
-- **Found by:** the tester `journeys`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A request got 409 `max_hops` at once, although both ends of the new link that it needed reported it up. The head-end was 450 ms away.
 - **Cause:** A request that no empty path could hold was refused as soon as the owners of the rejected links had replied. A link that the database lacks has no owner to ask.
 - **First fix:** That refusal waited until a record could have arrived from the farthest router, by the declared delays. The same wait for previews was undone: see [refused_previews_slow_dry_run](refused_previews_slow_dry_run.md). It also failed on links that are slower than they declare, and missed that a router holds back the record of a new link for up to 1 s while another of its links is down.

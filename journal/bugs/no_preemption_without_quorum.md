@@ -1,6 +1,6 @@
 # no_preemption_without_quorum
 Status: fixed
-- **Found by:** the tester `storage`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A head-end that restarted without its quorum left an acknowledged tunnel of priority 0 down behind one of priority 7.
 - **Cause:** It could not tell committed entries from others, so none was allowed to preempt.
 - **Fix:** The header has an optional commit index, and tunnels up to it preempt. The owner writes it after each commit, which is one more

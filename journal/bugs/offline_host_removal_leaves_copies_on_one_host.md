@@ -23,6 +23,6 @@ Status: fixed: three copies on one host need consent, and two are reported
 - **Two copies can still share a host:** Plans of earlier releases, the routers that fit in no group, and groups that later replacements have dissolved. No choice of hosts helps a displaced
   router whose logs have copies on every remaining host. Only a replacement would, and a restarted owner refuses that while a replica moves. See
   [deployment-consent.md](../deployment-consent.md#a-network-that-never-ran).
-  Members of a group are also replicas of ungrouped routers, so they can share a host too: the tester `origins`, a model, saw 2 of 5 groups with the weights 4, 1, 1, 1, 1.
+  Members of a group are also replicas of ungrouped routers, so they can share a host too: a tester, a model, saw 2 of 5 groups with the weights 4, 1, 1, 1, 1.
 - **Test:** `test_removal_of_two_hosts_while_no_router_answers_keeps_the_copies_apart` and `test_removal_of_hosts_while_no_router_answers_leaves_no_three_copies_on_one`
   in tests/lab/test_regeneration.py. `test_three_copies_on_one_host_need_consent` covers the consent.

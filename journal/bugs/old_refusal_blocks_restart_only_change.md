@@ -1,6 +1,6 @@
 # old_refusal_blocks_restart_only_change
 Status: fixed
-- **Found by:** the tester `reloads`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** After a refusal, a new `listen` was applied by neither a reload nor a restart.
 - **Cause:** A regression of `restart_applies_refused_file_after_second_failure`: the kept configuration had the old address, so no reload reached a verdict.
 - **Fix:** A start takes the listen addresses from a valid file.

@@ -125,7 +125,7 @@ Each row is one run. Rows add up, unless they say otherwise. Violations are most
 The logs of the loss in a cold start were not kept. In nine more cold starts no adjacency ended, but two handshakes expired on routers with a lag of 50 ms, whose last tick had granted no extension.
 So `f3ec9f1` applies the lag at the expiry too (`SecondStallInARowEndsNoAdjacency`). That this was the cause of that loss is a guess.
 
-The tester `credits`, a model, found two effects of the average lag, which stays high for 7 to 9 s after the last late slice. An idle head-end cancelled the move back to a link that was repaired after the load; `df77ab3` fixes that
+A tester, a model, found two effects of the average lag, which stays high for 7 to 9 s after the last late slice. An idle head-end cancelled the move back to a link that was repaired after the load; `df77ab3` fixes that
 (`OverloadThatHasEndedCancelsNoReoptimization`). That move and its record still wait for the average, and in that scenario the record came after P4's 10 s. And 1.5 s after four pauses of 0.5 s, idle routers restored a silent cut
 in 2.4 to 4.1 s, against 1.6 to 1.8 s before. That remains as a cost: ending the extension sooner could not be measured on a saturated machine in time.
 

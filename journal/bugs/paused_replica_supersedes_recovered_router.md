@@ -1,6 +1,6 @@
 # paused_replica_supersedes_recovered_router
 Status: fixed
-- **Found by:** the tester `epochs`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Paused replicas resumed after their owner had been killed and recovered. It reported `log_superseded`, although no second router ran.
 - **Cause:** The fix of `recovered_router_overwrites_writes_with_lower_indexes` dated the dead process's last append by its arrival.
 - **Fix:** A write is dated by its acknowledgment, which a closed session does not get. If the old machine vanished without closing its session, the replica

@@ -1,6 +1,6 @@
 # pending_single_replica_change_loses_write
 Status: fixed
-- **Found by:** the tester `history`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A router's only replica was replaced by a paused router, and the owner then lost its disk. It started empty, although the old
   replica had every write.
 - **Cause:** The file names only the new replica, and two empty copies were a first start.

@@ -1,6 +1,6 @@
 # plan_cuts_srlg_instead_of_namesake_link
 Status: fixed
-- **Found by:** the tester `leads`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `plan --cut NAME` gave an all-clear for a link, because an SRLG had the same name.
 - **Cause:** The SRLG was preferred silently.
 - **Fix:** A name with two different meanings is refused. `link/NAME` and `srlg/NAME` choose one.

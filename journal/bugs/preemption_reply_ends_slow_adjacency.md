@@ -1,6 +1,6 @@
 # preemption_reply_ends_slow_adjacency
 Status: fixed
-- **Found by:** the tester `map`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A request that preempted 400 tunnels ended the adjacency of a link of 64 kbit/s, and was refused.
 - **Cause:** Signaling was never fragmented, so leases waited behind a Resv of 13 kB. Long routes, the victims of a Path and traces could do the same.
 - **Fix:** Signaling that exceeds the window travels in fragments, if the peer's hello accepts them; a router of the previous release gets it whole. The receiver adds the transfer time to the age of a Resv, and no keepalive lists its label meanwhile. The names of victims follow the Resv in small messages, so they do not delay the setup.

@@ -1,6 +1,6 @@
 # private_umask_makes_installed_file_unreadable
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Files that were generated under umask 077 could not be read by the service's user.
 - **Cause:** Their mode followed the umask.
 - **Fix:** A router's file, which has no secret, is always readable.

@@ -1,6 +1,6 @@
 # prune_deletes_recreated_tunnel
 Status: fixed
-- **Found by:** the tester `review`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `--prune` deleted a tunnel that was created under a pruned name during its prompt.
 - **Cause:** Deletions carried no revision.
 - **Fix:** They carry the revision that was read.

@@ -1,6 +1,6 @@
 # queued_write_starts_after_close
 Status: fixed
-- **Found by:** the tester `clients`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A DELETE that waited behind another write started 1.5 s after its client had closed.
 - **Cause:** Only the HTTP layer looked for a closed connection, before the write entered its queue.
 - **Fix:** The head-end asks its host again when it starts the write. The cost is one `poll` call for each write.

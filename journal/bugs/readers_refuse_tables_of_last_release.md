@@ -1,6 +1,6 @@
 # readers_refuse_tables_of_last_release
 Status: fixed
-- **Found by:** the tester `restores`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Tables with `Device Z` beside `Z End`, the router `NAN`, a footnote mark in a title, or a title row with a number were refused.
 - **Cause:** The new checks and aliases of the readers were too broad.
 - **Fix:** The new aliases count only without another far end, `NAN` is a name, superscripts are dropped, and `apply` refuses a row above the header only if its head-end is a router.

@@ -1,6 +1,6 @@
 # recover_overwrites_reachable_replica
 Status: fixed
-- **Found by:** the tester `storage`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `recover` right after the last intact replica's start adopted an empty state, and then erased that replica's copy.
 - **Cause:** The recovery skipped every replica that was not connected at that instant.
 - **Fix:** It waits for such replicas for 1 s and three hold times, and as long again after a fetch. One failed attempt would prove nothing,

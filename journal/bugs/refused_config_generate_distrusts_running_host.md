@@ -1,6 +1,6 @@
 # refused_config_generate_distrusts_running_host
 Status: fixed
-- **Found by:** the tester `review`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A refused run removed running hosts from `trusted.pem`.
 - **Cause:** To ask a returning router, the certificates were updated before the consent check.
 - **Fix:** The routers are asked with a bundle in memory. Nothing is written until every check has passed.

@@ -1,6 +1,6 @@
 # refused_recover_adopts_old_log_later
 Status: fixed
-- **Found by:** the tester `finale`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `recover` failed on two tied logs. When a replica with the current log later restarted, the owner adopted the old one by itself.
 - **Cause:** The fix of `rebuild_with_slow_clock_counts_as_predecessor` left the quorum waived, and the replica's absence ended the tie.
 - **Fix:** The refusal ends the recovery.

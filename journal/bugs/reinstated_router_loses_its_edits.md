@@ -1,6 +1,6 @@
 # reinstated_router_loses_its_edits
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A router that one run had left out returned without its edits.
 - **Cause:** Its file was deleted.
 - **Fix:** The file moves to `removed/`, and returns with the router.

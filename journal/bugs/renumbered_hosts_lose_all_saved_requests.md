@@ -1,6 +1,6 @@
 # renumbered_hosts_lose_all_saved_requests
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** After the hosts file was renumbered, every router started empty on another machine, without consent.
 - **Cause:** A router counted as keeping its disk if its host's name stayed.
 - **Fix:** A disk belongs to an address. The change needs consent, and the message says how to rename hosts.

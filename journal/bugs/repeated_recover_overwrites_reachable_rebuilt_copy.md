@@ -1,6 +1,6 @@
 # repeated_recover_overwrites_reachable_rebuilt_copy
 Status: fixed
-- **Found by:** the tester `procedures`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `recover` was refused for two tied logs. With one current replica stopped, a repeat adopted the old log, and overwrote the other current replica.
 - **Cause:** The refusal needed equally many copies of both logs.
 - **Fix:** That of `first_start_under_wrong_clock_outranks_rebuilt_log`: two copies do not show that a log is current.

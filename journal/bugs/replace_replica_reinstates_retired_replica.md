@@ -1,6 +1,6 @@
 # replace_replica_reinstates_retired_replica
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `replace-replica` between the generation and the rollout of a retirement put the retired replica back into the plan.
 - **Cause:** It copied the installed file's replicas and addresses to the plan and the generated file.
 - **Fix:** It refuses a file with a replica that the plan has removed, and keeps each file's addresses.

@@ -1,6 +1,6 @@
 # replicas_keep_retired_routers_copy
 Status: fixed
-- **Found by:** the tester `leads`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The replicas of a removed router keep its saved requests on disk and in memory.
 - **Cause:** Only the owner's notice erases a copy, and a removed router sends none.
 - **Fix:** `router erase-log --accept-data-loss` orders every router to erase its copy, and so does `lab apply --accept-data-loss`. Nothing is

@@ -1,6 +1,6 @@
 # restart_during_reload_applies_refused_file
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A router that was killed during a reload started with the file that it would have refused.
 - **Cause:** The record was written only after the verdict.
 - **Fix:** See `restart_applies_refused_file_after_second_failure`.

@@ -1,6 +1,6 @@
 # restart_during_replica_and_link_reload_applies_refused_file
 Status: fixed
-- **Found by:** the tester `reloads`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A restart during a reload that changed links and replicas applied the file.
 - **Cause:** The first fix of `restart_during_reload_applies_refused_file` left such reloads out.
 - **Fix:** It covers every reload that changes links.

@@ -1,6 +1,6 @@
 # restart_waits_for_disk
 Status: fixed
-- **Found by:** the tester `checker`, a model. One stall of a shared disk made three concurrent restarts on `pomona-60` time out, which hit 322 tunnels.
+- **Found by:** a tester, a model. One stall of a shared disk made three concurrent restarts on `pomona-60` time out, which hit 322 tunnels.
 - **Symptom:** with 0.8 s for each `fdatasync`, `router restart` ended both adjacencies of a transit router, and its tunnel was down for 4 s.
 - **Cause:** between the handover and `execve` the router is silent. It waited there for the running outage batch, the last batch, the heartbeat, and SQLite's checkpoint on close.
 - **Fix:** the handover waits until the outage writer is idle, while the router still runs. The last batch is not synced, and the file closes without a checkpoint: the page cache outlasts `execve`.

@@ -1,6 +1,6 @@
 # restore_dry_run_reports_tunnel_down_on_drained_link
 Status: fixed
-- **Found by:** the tester `planner`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The dry run of a restore listed a tunnel as down that the restore brought up.
 - **Cause:** It previewed a plain request, which may not use a drained link.
 - **Fix:** A preview takes the optional field `restore`, and then searches as a restore does. A router that refuses the field gets a plain preview.

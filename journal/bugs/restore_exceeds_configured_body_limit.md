@@ -1,6 +1,6 @@
 # restore_exceeds_configured_body_limit
 Status: fixed
-- **Found by:** the tester `operator`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** With `limits.max_body_bytes` lowered, `apply` restored none of 600 tunnels.
 - **Cause:** The client split a batch at a fixed 1 MiB.
 - **Fix:** It also halves a batch after a 413.

@@ -1,6 +1,6 @@
 # restore_grows_tunnel_before_shrinking_other
 Status: fixed
-- **Found by:** the tester `public`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A tunnel that was up in the backup stayed down after a restore on the same topology.
 - **Cause:** A tunnel grew, and left its path, before another had shrunk.
 - **Fix:** Decreases go first, then changes that leave another path, then the rest.

@@ -1,6 +1,6 @@
 # reverted_move_swaps_ports
 Status: fixed
-- **Found by:** the tester `rollouts`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** After a move was undone before its rollout, two routers had each other's ports.
 - **Cause:** A router that returned to a host got the lowest free ports.
 - **Fix:** It gets those at which it may still run.

@@ -1,6 +1,6 @@
 # rollback_to_old_release_drops_down_tunnels
 Status: fixed, by removing the way back to 0.1.0
-- **Found by:** the tester `leads`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The `apply` of 0.1.0 refuses a tunnel that was down in the backup, with status 1. The backup keeps the row.
 - **Cause:** Routers of 0.1.0 save only a tunnel that has a path, and its `apply` submits the highest priority first.
 - **Attempts:** No export can avoid it: a tunnel over a cut link has no path in any order. For a preempted one, two exports were tried on the programs of 0.1.0.

@@ -1,6 +1,6 @@
 # router_drain_wait_misses_claim
 Status: fixed
-- **Found by:** the tester `ledger`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `drain router --wait` returned 0 while a transit setup was preempting one of that router's own tunnels. The tunnel then came up through the drained router. `85f90f3` does the same.
 - **Cause:** The command read only reservations, and a claim is none yet.
 - **Fix:** `GET /v1/links` has the optional field `claims`, which the command counts too. Refusing the claim was rejected, since victims on later links may already be down.

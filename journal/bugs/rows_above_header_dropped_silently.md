@@ -1,6 +1,6 @@
 # rows_above_header_dropped_silently
 Status: fixed
-- **Found by:** the tester `planner`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Links that a sort had moved above the header vanished.
 - **Cause:** The reader dropped them as titles.
 - **Fix:** A row with a known router at one end is an error, and other rows of several cells are listed. A hosts file refuses a host above its header.

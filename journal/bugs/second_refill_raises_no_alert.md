@@ -1,6 +1,6 @@
 # second_refill_raises_no_alert
 Status: fixed
-- **Found by:** the tester `clients`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `PomonaLogCopyRepaired` fired only for the first of two starts on an empty disk.
 - **Cause:** The counter starts again with each process, so it was 1 before and after the second refill.
 - **Fix:** An unchanged counter silences the alert only if the start time is unchanged too.

@@ -1,6 +1,6 @@
 # sigterm_hangs_with_stalled_log
 Status: fixed
-- **Found by:** the tester `stress`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** With a full pipe as standard error, the process never exited after SIGTERM.
 - **Cause:** The log's destructor joined a thread that was blocked in `write`. A stalled disk blocks the storage thread in the same way.
 - **Fix:** The process exits 5 s after it has stopped serving, whatever its destructors wait for.

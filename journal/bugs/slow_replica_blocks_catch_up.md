@@ -1,6 +1,6 @@
 # slow_replica_blocks_catch_up
 Status: fixed
-- **Found by:** the tester `storage`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A refill took 99 s from a slow replica, although two fast ones had the same state.
 - **Cause:** A fetch that made any progress never changed its source.
 - **Fix:** After 500 ms the equal copies are fetched too, and the first to deliver 8 chunks continues. A newer copy replaces the source at

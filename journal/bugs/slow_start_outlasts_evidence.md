@@ -1,6 +1,6 @@
 # slow_start_outlasts_evidence
 Status: open; faster growth cost an adjacency on a shared bottleneck
-- **Found by:** the tester `flooding`, a model. It is what remains of slow_start_takes_repaired_tunnels_down.
+- **Found by:** a tester, a model. It is what remains of slow_start_takes_repaired_tunnels_down.
 - **Trigger:** 200 tunnels on a-b-c-d, and b_c is cut. The bypass b-e-c is idle. Each link has 2 Mbit/s and 100 ms, in a network of 30 links.
 - **Symptom:** 23 to 92 tunnels read `unconfirmed` until their repair arrives, so they have a `down` event. `85f90f3` repaired them in time.
 - **Cause:** The window of an idle slow link needs several round trips to open, since a router cannot know whether the link shares its bottleneck. The tunnels are broken meanwhile, and P3 forbids reporting them up.

@@ -1,6 +1,6 @@
 # srlg_drain_ignores_one_silent_router
 Status: fixed
-- **Found by:** the tester `connectors`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `drain srlg` said "Drained" although the only router that lists one of its links had not answered.
 - **Cause:** One silent router was ignored, since the other end was assumed to list the SRLG too.
 - **Fix:** It is ignored only if all of its links are down.

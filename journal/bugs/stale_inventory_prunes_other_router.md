@@ -1,6 +1,6 @@
 # stale_inventory_prunes_other_router
 Status: fixed
-- **Found by:** the tester `connectors`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** With an old inventory, `apply --prune` deleted a tunnel of the router that had taken over a retired one's ports.
 - **Cause:** No request named its router.
 - **Fix:** See `command_deletes_tunnel_of_other_router`.

@@ -1,6 +1,6 @@
 # status_reads_piped_ca_file_twice
 Status: fixed
-- **Found by:** the tester `gateway`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** With `--ca-file <(...)`, `status`, `events` and `tunnel list` exited with 2.
 - **Cause:** The fix of status_and_tunnel_list_ignore_unlisted_router created a second client, which read the pipe again.
 - **Fix:** The call uses the command's client, and only that request ignores `Retry-After`.

@@ -1,6 +1,6 @@
 # superseded_router_revives_removed_replicas
 Status: fixed
-- **Found by:** the tester `storage`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A resumed router committed with two replicas that its successor had removed, and overwrote the successor's write.
 - **Cause:** Only a copy's position showed a successor, and a removed replica has none.
 - **Fix:** A removed replica that names a later replica set also supersedes the owner.

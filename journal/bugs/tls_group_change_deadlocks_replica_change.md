@@ -1,6 +1,6 @@
 # tls_group_change_deadlocks_replica_change
 Status: fixed
-- **Found by:** the tester `lifecycle`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** One rollout changed `tls_group` and a replica. Another replica restarted first, and the owner refused its file for good.
 - **Cause:** Only the refused file had the group with which that replica could connect.
 - **Fix:** That of `added_replica_during_move_blocks_rollout`.

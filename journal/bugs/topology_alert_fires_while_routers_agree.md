@@ -1,6 +1,6 @@
 # topology_alert_fires_while_routers_agree
 Status: fixed
-- **Found by:** the tester `connectors`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `PomonaTopologyDisagreement` fired during a series of drains, although all routers agreed after each.
 - **Cause:** Prometheus scrapes the routers at different times, so the rule compared digests from before and after a change.
 - **Fix:** The rule does not apply while every router's digest has changed in each of the last two minutes. Digests cover record versions,

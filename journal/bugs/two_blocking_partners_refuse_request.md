@@ -1,6 +1,6 @@
 # two_blocking_partners_refuse_request
 Status: fixed
-- **Found by:** the tester `journeys`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Two backups of one primary share a path, and both have another one. A change of the primary that needs their path got 409 `diversity`. After a cut, the primary stayed down.
 - **Cause:** A setup searched for the move of one partner at a time, and a refused request could undo one such move.
 - **Fix:** `find_diverse_set` replaces the search for each partner by one search for all. It chooses the tunnel's path without its idle partners, and then a path for each partner that shares a risk with it. It branches on a risk that stays shared, and on a link that the moved partners would overbook together. A setup keeps a list of displacements, so a refusal moves all of them back. `find_diverse_pair` is now the case of one partner.

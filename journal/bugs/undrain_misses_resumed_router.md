@@ -1,6 +1,6 @@
 # undrain_misses_resumed_router
 Status: fixed
-- **Found by:** the tester `clients`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `undrain router` said "Undrained" while a neighbor, which had missed one query, kept the drain.
 - **Cause:** The errors of the query for saved drains were discarded.
 - **Fix:** Each neighbor whose drains were not read gets the command too, and is named if that fails. So `undrain router` exits with 1 while a neighbor is dead.

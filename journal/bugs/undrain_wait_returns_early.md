@@ -1,6 +1,6 @@
 # undrain_wait_returns_early
 Status: fixed
-- **Found by:** the tester `clients`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `undrain srlg --wait` returned before a tunnel moved back.
 - **Cause:** The first change of a head-end's topology digest was taken for the whole undrain.
 - **Fix:** The command waits until every router of the drain has advertised its changes, and all topology digests are equal.

@@ -1,6 +1,6 @@
 # unused_expired_chain_certificate_fails_reload
 Status: fixed
-- **Found by:** the tester `reloads`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A chain that ends with an expired cross-signature, which clients do not use, blocked `config generate`, `--check` and the reload.
 - **Cause:** The fix of `intermediate_certificate_expires_without_alert` judged every certificate of the file.
 - **Fix:** `config generate` verifies the chain against `trusted.pem`, and leaves an expired certificate that it does not need out of the host's copy.
