@@ -250,6 +250,13 @@ def test_a_start_that_fails_returns_to_the_previous_program(installed, script, m
     assert "event=restart_failed" in installed.read_log()
 
 
+def test_a_start_that_outlasts_the_adjacency_is_an_outage_from_the_handover(installed):
+    installed.install_script(f'[ -z "$3" ] && date +%s%6N > "$0.time" && sleep 4\nexec {POMONAD} "$@"')
+    installed.restart(expected_status=None)
+    outages = wait_until(lambda: installed.call("GET", "/v1/outages")[1].get("outages"))
+    assert outages[-1]["start_unix_us"] <= int(installed.program.with_suffix(".time").read_text())
+
+
 def test_a_checked_run_accepts_a_restart(ring, tmp_path):
     workload = write_workload(tmp_path / "workload", make_ring(), [("video", "r0", "r2", 1000)],
                               [{"at_ms": 4000, "type": "delete_tunnel", "head_end": "r0", "name": "video"}])

@@ -157,7 +157,7 @@ void Signaling::import_evidence(const Hop& hop, TimePoint evidence_time, const A
   if (!hop.has_state<upstream::HeadEnd>()) {
     evidence_.start_listing(hop.in_label, hop.get_in_link(), context_.now.monotonic);
   } else if (!evidence_.start_watching(hop.in_label, context_.now.monotonic)) {
-    lifecycle_.send_to_head_end(EvidenceMessage{hop.path.lsp, false});
+    lifecycle_.send_to_head_end(EvidenceMessage{hop.path.lsp, false, evidence_time});
   }
 }
 

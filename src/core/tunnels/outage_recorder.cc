@@ -77,9 +77,9 @@ void OutageRecorder::record_transition(const Tunnel& tunnel, const TunnelTransit
     tunnels_.erase(tunnel.id);
   } else if (transition.to == Kind::kUp && tracked.route.empty()) {
     tracked.route = tunnel.active->route;
-    // A path that a restart has handed over may have failed meanwhile.
+    // A path that a restart has handed over may have failed at any time since its last evidence.
     const bool is_imported = transition.from == Kind::kUnsaved && transition.cause == ChangeCause::kStart;
-    tracked.up_since = get_now() - (is_imported ? kMaxEvidenceAge : Duration{});
+    tracked.up_since = is_imported ? TimePoint::min() : get_now();
   }
 }
 
@@ -124,8 +124,8 @@ void OutageRecorder::update_outage(TrackedTunnel& tracked, const Tunnel& tunnel,
   if (is_new) {
     tracked.outage_number = update.number;
     update.precedes_session = transition.from == Kind::kUnsaved && transition.cause == ChangeCause::kStart;
-    // A repair may be the first notice of its failure.
-    update.cause = has_ended ? ChangeCause::kLinkFailure : transition.cause;
+    // A repair or a switchover may be the first notice of its failure.
+    update.cause = has_ended ? transition.outage->cause : transition.cause;
     last_detection_time_ = is_failure_cause(update.cause) ? get_now() : last_detection_time_;
   } else if (update.cause == ChangeCause::kUnconfirmed && transition.cause == ChangeCause::kLinkFailure) {
     update.cause = ChangeCause::kLinkFailure;

@@ -51,7 +51,7 @@ void TunnelLifecycle::record_loss(Tunnel& tunnel, const LspLoss& loss) const {
   if (!outage) {
     // The evidence of a tunnel that reads up is younger than kMaxEvidenceAge.
     outage = {loss.link, get_now() - (is_path_failure(loss.cause) ? kMaxEvidenceAge : Duration{}),
-              context_.now.wall};
+              context_.now.wall, loss.cause};
   }
   outage->link = outage->link ? outage->link : loss.link;
   if (loss.evidence_time != TimePoint::min()) {

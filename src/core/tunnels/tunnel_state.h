@@ -70,6 +70,7 @@ struct Outage {
   std::optional<LinkId> link;  // Whose failure or preemption ended the path, once that is known.
   TimePoint failure_time;      // The earliest time at which the path may have failed.
   UnixTime detection_time;     // When the head-end first learned of it.
+  ChangeCause cause = ChangeCause::kLinkFailure;  // Of that first notice.
 };
 
 // Events and histories derive from these records alone.

@@ -119,6 +119,28 @@ TEST_F(OutageRecords, PauseOfTheHeadEndCountsFromItsStart) {
   EXPECT_LE(get_only_outage().start, pause_time);
 }
 
+TEST_F(OutageRecords, SwitchoverAfterExpiredEvidenceBlamesNoLink) {
+  const LinkNames active_path{"ab", "bc", "cd", "de", "ef", "fg", "gh", "hi", "ij"};
+  std::vector<ScenarioLink> links{{.name = "aj", .metric = 1000}};
+  for (const std::string& link : active_path) {
+    links.push_back({.name = link});
+  }
+  start_network(links);
+  add_tunnel("a/t", {.tail_end = "j", .bandwidth_mbps = 100, .protection = Protection::kStandby});
+  run_for(3s);
+  const auto set_queues = [&](Duration delay) {
+    for (const std::string& link : active_path) {
+      get_simulator().set_link_conditions(link, {.queueing_delay = delay});
+    }
+  };
+  allow_violations("lost its path by restoration");
+  set_queues(250ms);
+  run_for(3s);
+  set_queues({});
+
+  EXPECT_EQ(get_only_outage().cause, ChangeCause::kUnconfirmed);
+}
+
 TEST_F(OutageRecords, PreemptionNamesThePreemptor) {
   start_diamond();
   add_tunnel("b/gold",
