@@ -10,6 +10,7 @@ import threading
 
 import pytest
 
+from host_faults import make_fault_environment
 from lab_harness import POMONA, POMONAD, make_ring, run_pomona, wait_until, write_workload
 from standalone_router import ADMIN_TOKEN, StandaloneRouter
 
@@ -61,6 +62,19 @@ def test_every_router_restarts_under_writes_and_no_path_changes(create_lab):
     assert not set(list_boot_ids(lab).values()) & set(boot_ids.values())
     assert lab.list_process_ids() == process_ids
     lab.run("check", "--wait", "--all-up", "--redundant")
+
+
+def test_a_slow_disk_interrupts_no_tunnel(create_lab, tmp_path):
+    lab = create_lab()
+    lab.start(make_ring(), env=make_fault_environment(tmp_path))
+    lab.add_tunnel("r0", "video", "r1", 1000)
+    paths = list_paths(lab)
+    lab.run("outages")  # Waits until the outage file exists.
+    (tmp_path / "slow_outage_syncs").touch()
+    lab.run("router", "restart", "r0")
+    (tmp_path / "slow_outage_syncs").unlink()
+    assert list_paths(lab) == paths
+    assert lab.run_json("outages")["outages"] == []
 
 
 def test_an_interrupted_run_can_be_repeated(ring):
