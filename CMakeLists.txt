@@ -26,6 +26,7 @@ add_link_options(-Wl,--gc-sections -Wl,--as-needed)
 
 include(cmake/dependencies.cmake)
 include(cmake/static_libraries.cmake)
+include(cmake/profile_guided.cmake)
 include(cmake/modules.cmake)
 
 if(POMONA_TESTS)

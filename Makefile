@@ -3,6 +3,8 @@ PREFIX ?= /usr/local
 JOBS ?= $(shell scripts/count-jobs)
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
+# OFF skips the profile-guided optimization of `make build`, which compiles src/core twice after each change there.
+PGO ?= ON
 DEMO_BASE_PORT ?= 10000
 PYTEST_OPTIONS ?=
 FUZZ_OPTIONS ?= -max_total_time=60
@@ -13,6 +15,8 @@ BASE ?= main
 
 configure_in = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DPOMONA_UNITY_BUILD=ON $(CMAKE_OPTIONS)
 configure = $(call configure_in,$(BUILD_DIRECTORY))
+profile_mode = $(if $(filter OFF,$(PGO)),OFF,USE)
+training_directory = $(BUILD_DIRECTORY)/training
 compile = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 run_ctest = ctest --test-dir $(1) --parallel $(JOBS) --output-on-failure --progress --no-tests=error \
   --timeout 900 --output-junit $(2)-results.xml
@@ -25,15 +29,34 @@ dev_options = -DPOMONA_UNITY_BUILD=OFF -DCMAKE_BUILD_TYPE=Dev -DCMAKE_CXX_FLAGS_
   -DCMAKE_CXX_COMPILER_LAUNCHER="env;CCACHE_BASEDIR=$(CURDIR);CCACHE_NOHASHDIR=1;ccache" \
   -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
 
-.PHONY: build dev dev-test demo install package test build-tests run-tests configure-asan build-asan test-asan \
-  test-asan-virtual-time test-asan-real-time build-tsan test-tsan build-fuzzers fuzz test-known-issues test-mutations lint \
-  lint-changed test-packages clean
+.PHONY: build programs configure-build dev dev-test demo install package test build-tests run-tests configure-asan \
+  build-asan test-asan test-asan-virtual-time test-asan-real-time build-tsan test-tsan build-fuzzers fuzz \
+  test-known-issues test-mutations lint lint-changed test-packages clean
 .NOTPARALLEL:
 
-build:
+build: configure-build $(if $(filter USE,$(profile_mode)),$(training_directory)/report.txt)
+	@$(configure) -DPOMONA_PROFILE=$(profile_mode)
+	$(compile) --target pomona pomonad
+
+# The demo and the tests use the profile of an earlier `make build`, but create none.
+programs: configure-build
+	$(compile) --target pomona pomonad
+
+configure-build:
 	@scripts/install-packages scripts/packages.txt
 	@test -f $(BUILD_DIRECTORY)/build.ninja || $(configure) -DPOMONA_TESTS=OFF
-	$(compile) --target pomona pomonad
+
+# The simulator runs the router's core through failures of each kind, with tunnels that no benchmark uses. It needs no
+# port and no real time, and its verdict does not stop the build.
+$(training_directory)/report.txt: $(shell find src/core src/emulation -type f)
+	@rm -rf $(training_directory)
+	@$(configure) -DPOMONA_PROFILE=GENERATE
+	$(compile) --target pomona
+	@find $(BUILD_DIRECTORY) -name '*.gcda' -delete
+	$(BUILD_DIRECTORY)/bin/pomona workload generate workloads/pomona-60 --output $(training_directory) --seed 1009 \
+	  --tunnels 3000 --protected 100 --churn 10 --rest-ms 4000 \
+	  --phases conduit:quiet,site:burst-20,router:wave,link:second-50,silent-cut
+	-$(BUILD_DIRECTORY)/bin/pomona sim run $(training_directory) --cores 3 >$@ 2>&1
 
 # The quickest rebuild after an edit. TARGETS=all also builds every test.
 dev: test-packages
@@ -45,7 +68,7 @@ dev: test-packages
 dev-test:
 	@scripts/dev-test '$(TEST)' '$(FILTER)'
 
-demo: build
+demo: programs
 	$(BUILD_DIRECTORY)/bin/pomona demo --base-port $(DEMO_BASE_PORT)
 
 install: build
@@ -98,12 +121,12 @@ build-tsan: test-packages
 	cmake --build build-tsan --parallel $(JOBS) --target pomonad
 
 # Only the daemon is instrumented. `pomona` starts the pomonad that lies beside it.
-test-tsan: build build-tsan
+test-tsan: programs build-tsan
 	cp $(BUILD_DIRECTORY)/bin/pomona build-tsan/bin/
 	TSAN_OPTIONS=halt_on_error=1 $(call run_pytest,build-tsan) -m sanitized
 
 # A stage of its own, because its load would disturb the deadlines of the other tests.
-test-known-issues: test-packages build
+test-known-issues: test-packages programs
 	$(call run_pytest,$(BUILD_DIRECTORY)) -m known_issue --junit-xml=$(BUILD_DIRECTORY)/known-issues-results.xml \
 	  tests/known_issues
 

@@ -31,3 +31,13 @@ if(POMONA_STATIC_LIBRARIES)
   pomona_link_statically(OpenSSL::SSL OpenSSL::Crypto SQLite::SQLite3)
   add_link_options(-no-pie)
 endif()
+
+# Aligns each executable to 2 MiB, so that the low address bits of its code are equal in all routers, which then share
+# the entries of a core's branch predictor. With many routers on one core this saves up to 7% of the CPU time. It is
+# off because it leaves 19 of the 28 random bits of the executable's address. Turn it on for a large lab. See
+# journal/cpu-time.md.
+option(POMONA_ALIGNED_CODE "Load the executables at multiples of 2 MiB" OFF)
+
+if(POMONA_ALIGNED_CODE)
+  add_link_options(-Wl,-z,max-page-size=0x200000)
+endif()

@@ -11,7 +11,7 @@ namespace pomona {
 namespace {
 
 // The cost of an entry of a batch, and what installing a newer record adds.
-constexpr WorkUnits kEntryUnits = 1;
+constexpr WorkUnits kBatchEntryUnits = 1;
 constexpr PerKind<WorkUnits> kInstallUnits{.topology = 40, .bandwidth = 4};
 constexpr int kAnnouncementsPerStep = 128;
 // Beyond this, a neighbor's backlog is applied at once, so that its memory has a bound.
@@ -157,7 +157,7 @@ tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& nei
 }
 
 tl::expected<void, Synchronizer::BacklogError> Synchronizer::process_backlog() {
-  for (WorkShare share(context_.budget, kEntryUnits); has_backlog() && share.take_step();) {
+  for (WorkShare share(context_.budget, kBatchEntryUnits); has_backlog() && share.take_step();) {
     do {
       backlog_turn_ = (backlog_turn_ + 1) % neighbors_.size();
     } while (neighbors_[backlog_turn_].backlog.empty());
@@ -207,7 +207,7 @@ tl::expected<void, std::string> Synchronizer::run_batch_step(FloodingNeighbor& n
                           get_version(batch.announcements(), index, batch.content_hashes(index)));
     }
   }
-  context_.budget.charge(kEntryUnits * (next_index - first_index));
+  context_.budget.charge(kBatchEntryUnits * (next_index - first_index));
   neighbor.has_announced_topology |=
       kind == RecordKind::kTopology && batch.ends_summary() && next_index == count_entries(batch);
   return {};

@@ -9,10 +9,10 @@ namespace {
 // Branches are expanded in order of cost up to this count, and then depth-first, which reaches a simple path
 // in fewer steps.
 constexpr std::size_t kMaxBestFirstBranchCount = 64;
-constexpr std::size_t kMaxBranchCount = 256;
+constexpr std::size_t kMaxRouteBranchCount = 256;
 constexpr std::uint64_t kMaxBestFirstEffort = kMaxSearchEffort / 4;
 
-struct Branch {
+struct RouteBranch {
   std::vector<SegmentBan> bans;
   SearchResult result;
 };
@@ -62,7 +62,7 @@ std::optional<WaypointList> resolve_waypoints(const Graph& graph, const PathQuer
 
 // Conflict-based search: where two segments share a node, a simple path avoids it in one or in the other.
 std::optional<SearchResult> find_explicit_route(LabelSearch& search, const SearchRequest& request) {
-  std::vector<Branch> branches;
+  std::vector<RouteBranch> branches;
   const auto add_branch = [&](std::vector<SegmentBan> bans) {
     SearchRequest restricted = request;
     restricted.bans = bans;
@@ -76,17 +76,17 @@ std::optional<SearchResult> find_explicit_route(LabelSearch& search, const Searc
   for (std::size_t branch_count = 0; !branches.empty(); ++branch_count) {
     const bool is_best_first =
         branch_count < kMaxBestFirstBranchCount && search.get_effort() - first_effort < kMaxBestFirstEffort;
-    const auto best = std::ranges::min_element(branches, {}, [&](const Branch& branch) {
+    const auto best = std::ranges::min_element(branches, {}, [&](const RouteBranch& branch) {
       return std::pair(is_best_first ? 0 : -std::ssize(branch.bans), branch.result.cost);
     });
-    Branch branch = std::move(*best);
+    RouteBranch branch = std::move(*best);
     branches.erase(best);
     const auto visits = find_repeated_node(request, branch.result.edges);
     if (!visits) {
       return std::move(branch.result);
     }
     // Past the limits, the open branches are still examined, but get no children.
-    if (branch_count < kMaxBranchCount && search.get_effort() < request.effort_limit) {
+    if (branch_count < kMaxRouteBranchCount && search.get_effort() < request.effort_limit) {
       for (const SegmentBan& visit : *visits) {
         std::vector<SegmentBan> bans = branch.bans;
         bans.push_back(visit);
