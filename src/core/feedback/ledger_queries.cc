@@ -11,7 +11,8 @@
 namespace pomona {
 namespace {
 
-// A query or its reply is lost if a link of its route fails. A late reply still counts.
+// A query or its reply is lost if a link of its route fails. A late reply still counts. A late router adds
+// its timeout grace, since the reply is then more likely queued.
 constexpr Duration kQueryResendInterval = std::chrono::milliseconds(300);
 constexpr std::uint64_t kUnusableEdgeDigest = kUnknownDrainsDigest + 1;
 constexpr Duration kQueryStateLifetime = std::chrono::seconds(10);
@@ -34,7 +35,9 @@ void LedgerQueries::request_report(EdgeIndex edge, TimePoint since) {
   }
   const EdgeKey key = make_key(edge);
   EdgeState& state = edges_[key];
-  const Duration interval = state.unanswered_since == kNever ? kMinQueryInterval : kQueryResendInterval;
+  const Duration interval = state.unanswered_since == kNever
+                                ? kMinQueryInterval
+                                : kQueryResendInterval + context_.overload.get_timeout_grace();
   if (state.query_time < since || state.query_time + interval <= now) {
     state.query_time = now;
     state.unanswered_since = std::min(state.unanswered_since, now);

@@ -19,6 +19,9 @@ constexpr Duration kPollFallbackTime = std::chrono::seconds(1);
 constexpr Duration kMaxPolledDelay = std::chrono::milliseconds(100);
 // A query and its reply cross about this many times as many links as a poll does for each router.
 constexpr std::size_t kQueryCostFactor = 16;
+// All head-ends share a poll, but each sends its own queries. So more routers than this are always polled,
+// however long that takes. See journal/region-loss.md.
+constexpr std::size_t kMaxQueriedRouterCount = 128;
 constexpr Duration kPollIntervalPerRouter = std::chrono::microseconds(200);
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kPendingPollLifetime = std::chrono::seconds(5);
@@ -100,8 +103,9 @@ bool TopologyPoll::can_replace_queries(std::size_t router_count) {
     unconfirmed_since_ = kNever;
   }
   const Partition& partition = get_partition();
-  return kQueryCostFactor * router_count >= partition.router_count &&
-         partition.max_delay <= kMaxPolledDelay && unconfirmed_since_ > now - kPollFallbackTime;
+  return router_count > kMaxQueriedRouterCount ||
+         (kQueryCostFactor * router_count >= partition.router_count &&
+          partition.max_delay <= kMaxPolledDelay && unconfirmed_since_ > now - kPollFallbackTime);
 }
 
 void TopologyPoll::request_poll(TimePoint since) {

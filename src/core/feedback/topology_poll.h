@@ -32,8 +32,10 @@ class TopologyPoll {
 
   // Whether a poll that was requested at `since` or later agrees with the present database.
   [[nodiscard]] bool is_confirmed(TimePoint since);
-  // False if a poll would cost or take more than queries to `router_count` routers, or polls keep failing.
+  // False if `router_count` is small, and a poll would cost or take more than queries, or polls keep failing.
   [[nodiscard]] bool can_replace_queries(std::size_t router_count);
+  // The number of routers that this one reaches.
+  [[nodiscard]] std::size_t get_router_count() { return get_partition().router_count; }
   // Asks the coordinator, unless a recent request has left at `since` or later.
   void request_poll(TimePoint since);
   // Whether a poll that was requested at `request_time` has neither confirmed `since` nor is overdue.

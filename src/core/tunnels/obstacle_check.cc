@@ -18,9 +18,13 @@ bool has_unknown_drains(const TeDatabase& ted, EdgeIndex edge, TimePoint since) 
   return report != nullptr && report->topology_digest == kUnknownDrainsDigest;
 }
 
+bool needs_poll(TopologyPoll& poll, std::size_t router_count) {
+  return router_count > kMaxEarlySideQueries && poll.can_replace_queries(router_count);
+}
+
 void append_side_edges(TopologyPoll& poll, std::span<const EdgeIndex> side_edges,
                        std::vector<EdgeIndex>& edges) {
-  if (side_edges.size() > kMaxEarlySideQueries && poll.can_replace_queries(side_edges.size())) {
+  if (needs_poll(poll, side_edges.size())) {
     edges.push_back(kPolledEdges);
   } else if (edges.empty() || side_edges.size() <= kMaxEarlySideQueries) {
     edges.insert(edges.end(), side_edges.begin(), side_edges.end());
@@ -59,9 +63,21 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
            query.bandwidth_mbps;
   };
 
+  // These confirm that no link was up at `start_time` that the TED lacks, so each setup needs them only once.
+  std::vector<EdgeIndex> side_edges;
+  bool is_polled = is_refusal && ted.get_topology_poll().is_confirmed(start_time);
+  if (is_refusal && !is_polled) {
+    side_edges = list_side_edges(view, query);
+    std::erase_if(side_edges, [&](EdgeIndex edge) { return has_confirmed_topology(edge, start_time); });
+    is_polled = needs_poll(ted.get_topology_poll(), side_edges.size());
+  }
+
   std::vector<EdgeIndex> edges;
   ted.get_finder().record_other_search(2 * graph.get_nodes().size());
-  for (const EdgeIndex edge : list_obstacles(view, query)) {
+  std::vector<EdgeIndex> obstacles = list_obstacles(view, query);
+  // A poll confirms all links that are down.
+  std::erase_if(obstacles, [&](EdgeIndex edge) { return is_polled && !graph.get_edge(edge).is_usable; });
+  for (const EdgeIndex edge : obstacles) {
     const std::optional<ReasonCode> rejection = filter.assess_edge(edge).rejection;
     if ((rejection == ReasonCode::kInsufficientBandwidth && !has_confirmed_shortage(edge)) ||
         (is_refusal && !has_confirmed_topology(edge, since))) {
@@ -76,13 +92,7 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
       edges.push_back(reverse);
     }
   }
-  if (TopologyPoll& poll = ted.get_topology_poll(); is_refusal && !poll.is_confirmed(start_time)) {
-    // These confirm that no link was up at `start_time` that the TED lacks, so each setup needs them only
-    // once.
-    std::vector<EdgeIndex> side_edges = list_side_edges(view, query);
-    std::erase_if(side_edges, [&](EdgeIndex edge) { return has_confirmed_topology(edge, start_time); });
-    append_side_edges(poll, side_edges, edges);
-  }
+  append_side_edges(ted.get_topology_poll(), side_edges, edges);
   return edges;
 }
 
@@ -91,6 +101,12 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
 std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQuery& query,
                                                   LedgerQueryReason query_reason, const Setup& setup) {
   const TimePoint since = setup.round.confirmation_start;
+  // The poll alone proves that a tail-end is unreachable, which saves four visits of the whole graph.
+  if (TopologyPoll& poll = ted.get_topology_poll(); query_reason == LedgerQueryReason::kRefusal &&
+                                                    !ted.get_finder().is_reachable(query.destination) &&
+                                                    needs_poll(poll, poll.get_router_count())) {
+    return poll.is_confirmed(setup.started) ? std::vector<EdgeIndex>() : std::vector{kPolledEdges};
+  }
   std::vector<EdgeIndex> edges = check_obstacles(ted, query, query_reason, since, setup.started, false);
   const auto may_be_drained = [&](EdgeIndex edge) { return has_unknown_drains(ted, edge, since); };
   // Unknown drains do not matter to a query that has no path even without drains.

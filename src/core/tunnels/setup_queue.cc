@@ -20,6 +20,11 @@ constexpr std::size_t kMaxOrderedRetrySteps = 256;
 constexpr Duration kMinWakeInterval = std::chrono::milliseconds(20);
 constexpr Duration kWakeIntervalPerRouter = std::chrono::microseconds(33);
 constexpr Duration kWakeIntervalPerSetup = std::chrono::microseconds(5);
+// Under churn some link always gains bandwidth, so a round also waits for this fraction of the duration of
+// its series, up to bandwidth_pacing_interval. A newly blocked setup or a gap starts a new series. See
+// journal/region-loss.md.
+constexpr Duration::rep kSeriesDurationPerBackoff = 4;
+constexpr Duration kMinSeriesGap = std::chrono::milliseconds(250);
 // Without an improvement, a wake round only keeps the reasons of down tunnels current.
 constexpr Duration kReasonReviewInterval = std::chrono::seconds(1);
 
@@ -54,7 +59,11 @@ std::unique_ptr<Setup> SetupQueue::remove_setup(Setup& setup) {
 }
 
 void SetupQueue::mark_blocked(Setup& setup) {
-  if (!std::exchange(setup.was_blocked, true) && setup.is_request()) {
+  if (std::exchange(setup.was_blocked, true)) {
+    return;
+  }
+  series_start_ = get_now();
+  if (setup.is_request()) {
     unblocked_requests_.erase(unblocked_requests_.find(setup.started));
   }
 }
@@ -128,7 +137,9 @@ TimePoint SetupQueue::get_next_deadline() const {
     return get_now();
   }
   const TimePoint timer = std::min(get_search_time(), get_timer_time());
-  return blocked_.empty() ? timer : std::min({timer, get_wake_time(), ted_.get_next_expiry()});
+  return blocked_.empty() ? timer
+                          : std::min({timer, get_wake_time(),
+                                      std::max(ted_.get_next_expiry(), get_earliest_round_time())});
 }
 
 void SetupQueue::run_next_step(const std::function<void(Setup&)>& serve) {
@@ -216,19 +227,30 @@ TimePoint SetupQueue::get_wake_time() const {
   if (blocked_.empty()) {
     return kNever;
   }
-  return wake_round_
-             ? get_now()
-             : next_wake_time_ + (pending_changes_ == TedChanges{} ? kReasonReviewInterval : Duration{});
+  return wake_round_ ? get_now()
+                     : get_earliest_round_time() +
+                           (pending_changes_ == TedChanges{} ? kReasonReviewInterval : Duration{});
+}
+
+TimePoint SetupQueue::get_earliest_round_time() const {
+  const Duration backoff = pending_changes_.has_topology_change
+                               ? Duration{}
+                               : std::clamp((last_round_time_ - series_start_) / kSeriesDurationPerBackoff,
+                                            Duration{}, settings_.timers.bandwidth_pacing_interval);
+  return last_round_time_ + backoff +
+         std::max({kMinWakeInterval, kWakeIntervalPerRouter * std::ssize(ted_.get_graph().get_nodes()),
+                   kWakeIntervalPerSetup * std::ssize(blocked_)});
 }
 
 // One widest-path search tells which of the blocked setups of one priority need a search of their own.
 void SetupQueue::wake_blocked_setups() {
   const Graph& graph = ted_.get_graph();
   if (!wake_round_) {
+    if (get_now() >= get_earliest_round_time() + kMinSeriesGap) {
+      series_start_ = get_now();
+    }
     wake_round_ = {*blocked_.begin(), std::exchange(pending_changes_, {})};
-    next_wake_time_ =
-        get_now() + std::max({kMinWakeInterval, kWakeIntervalPerRouter * std::ssize(graph.get_nodes()),
-                              kWakeIntervalPerSetup * std::ssize(blocked_)});
+    last_round_time_ = get_now();
   }
   std::vector<Key> keys;
   auto next = blocked_.lower_bound(wake_round_->next_key);

@@ -95,6 +95,7 @@ class SetupQueue : HeadEndPart {
   [[nodiscard]] TimePoint get_timer_time() const { return timers_.empty() ? kNever : timers_.begin()->first; }
   [[nodiscard]] TimePoint get_search_time() const;
   [[nodiscard]] TimePoint get_wake_time() const;
+  [[nodiscard]] TimePoint get_earliest_round_time() const;
 
   absl::btree_set<Key> queued_;   // In the state Queued, except for:
   absl::btree_set<Key> retries_;  // The queued restorations that were blocked before.
@@ -109,7 +110,8 @@ class SetupQueue : HeadEndPart {
   std::uint64_t improvement_count_ = 0;
   TedChanges pending_changes_;  // Since the last wake round began.
   std::optional<WakeRound> wake_round_;
-  TimePoint next_wake_time_;
+  TimePoint last_round_time_;
+  TimePoint series_start_;                // Of the wake rounds that have followed each other without a gap.
   std::uint64_t ledger_reply_count_ = 0;  // As of the last visit of `awaiting_reports_`.
 };
 
