@@ -39,6 +39,7 @@ Each entry records a design decision: the problem, the options with their number
 | [needless-refusals](needless-refusals.md) | Why did an overloaded network refuse requests that fit? |
 | [spread-retries](spread-retries.md) | How do setups that race for the last bandwidth stop colliding? |
 | [plans-in-a-shortage](plans-in-a-shortage.md) | Which tunnels does a plan leave down, and why does planning cost so much in a full network? |
+| [small-tunnels-first](small-tunnels-first.md) | Which tunnels get the short bypasses when those cannot hold all? |
 | [topology-poll](topology-poll.md) | How does a refusal prove cheaply that no link is missing from the database? |
 | [standby-paths](standby-paths.md) | How does a protected tunnel find, keep and switch to its second path? |
 | [congestion](congestion.md) | Which tunnels leave a congested link? |

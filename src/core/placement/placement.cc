@@ -11,8 +11,9 @@ namespace {
 
 // Bandwidth for the requests that arrive between the plan and the cut.
 constexpr Mbps kMarginPercent = 2;
-// Up to this share of a priority's tunnels may be left over before the order of placement changes.
-constexpr std::ptrdiff_t kShortagePercent = 2;
+// A repair costs the same messages whatever its bandwidth. So the smallest tunnels, up to this share of all
+// bandwidth, get the shortest bypasses. See journal/small-tunnels-first.md.
+constexpr Mbps kSmallTunnelsPercent = 20;
 // Each hop of a restoration costs two messages, so a hop adds this share of the mean link metric to the cost
 // of a path. The distance bounds count only metrics, and are inflated by the same share.
 constexpr std::uint32_t kHopCostPercent = 25;
@@ -79,6 +80,23 @@ Mbps get_margin(const Graph& graph, EdgeIndex edge) {
   return Mbps{graph.get_details(edge).reservable_mbps} * kMarginPercent / 100;
 }
 
+std::vector<PlannedTunnel*> list_small_tunnels(std::vector<PlannedTunnel*> tunnels) {
+  std::vector<Mbps> bandwidths_mbps;
+  Mbps total_mbps = 0;
+  for (const PlannedTunnel* tunnel : tunnels) {
+    bandwidths_mbps.push_back(tunnel->bandwidth_mbps);
+    total_mbps += tunnel->bandwidth_mbps;
+  }
+  std::ranges::sort(bandwidths_mbps);
+  Mbps sum_mbps = 0;
+  const auto limit = std::ranges::find_if(bandwidths_mbps, [&](Mbps bandwidth_mbps) {
+    sum_mbps += bandwidth_mbps;
+    return 100 * sum_mbps >= kSmallTunnelsPercent * total_mbps;
+  });
+  std::erase_if(tunnels, [&](const PlannedTunnel* tunnel) { return tunnel->bandwidth_mbps >= *limit; });
+  return tunnels;
+}
+
 }  // namespace
 
 std::vector<PlannedTunnel*> list_addresses(std::span<PlannedTunnel> tunnels) {
@@ -126,14 +144,16 @@ Placement::Placement(const Graph& graph, PathFinder& finder, const FailureScenar
     return std::tuple(tunnel->priority, -tunnel->bandwidth_mbps, tunnel->id);
   });
   priority_tunnels_ = std::span(tunnels_).first(0);
+  small_tunnels_ = list_small_tunnels(tunnels_);
+  const auto restricted = std::ranges::find_if(
+      tunnels_, [](const PlannedTunnel* tunnel) { return tunnel->choice.outcome > PlanOutcome::kBypass; });
+  lowest_early_priority_ = restricted == tunnels_.end() ? kLowestPriority : (*restricted)->priority;
 }
 
 bool Placement::run_step(WorkBudget& budget) {
   for (WorkShare share(budget, kKeptTunnelUnits); share.take_step();) {
-    if (pass_ == Pass::kLargestFirst && lacks_capacity()) {
-      restart_smallest_first();
-    } else if (!pass_tunnels_.empty()) {
-      budget.charge(pass_ == Pass::kKeep ? 0 : kSharedBypassUnits);
+    if (!pass_tunnels_.empty()) {
+      budget.charge(is_keeping() ? 0 : kSharedBypassUnits);
       place_tunnel(*pass_tunnels_.back());
       pass_tunnels_.pop_back();
     } else if (!start_next_pass()) {
@@ -156,26 +176,11 @@ std::vector<EdgeAssumption> Placement::list_assumptions() const {
   return assumptions;
 }
 
-void Placement::restart_smallest_first() {
-  Mbps smallest_mbps = kMaxMbps;
-  for (const PlannedTunnel* tunnel : priority_tunnels_) {
-    smallest_mbps = tunnel->is_placed ? smallest_mbps : tunnel->bandwidth_mbps;
-  }
-  for (PlannedTunnel* tunnel : priority_tunnels_) {
-    if (tunnel->is_placed && tunnel->bandwidth_mbps > smallest_mbps) {
-      set_placed(*tunnel, false);
-    }
-  }
-  start_pass(Pass::kSmallestFirst);
-}
-
 bool Placement::start_next_pass() {
-  if (pass_ == Pass::kKeep) {
-    start_pass(Pass::kLargestFirst);
-  } else if (pass_ < Pass::kFillMargins) {
-    start_pass(Pass::kFillMargins);
+  if (pass_ < Pass::kFillMargins) {
+    start_pass(static_cast<Pass>(static_cast<int>(pass_) + 1));
   } else if (pass_ == Pass::kFillMargins) {
-    start_pass(Pass::kNewPath);
+    start_pass(undo_lower_priorities() ? Pass::kKeepSmall : Pass::kNewPath);
   } else if (pass_ == Pass::kNewPath && priority_tunnels_.front()->priority < kLowestPriority) {
     start_pass(Pass::kPreempt);
   } else {
@@ -199,16 +204,32 @@ void Placement::start_priority() {
   if (final_bandwidth_) {
     create_final_bandwidth();
   }
-  start_pass(Pass::kKeep);
+  start_pass(Pass::kKeepSmall);
+}
+
+bool Placement::undo_lower_priorities() {
+  if (std::ranges::all_of(priority_tunnels_, &PlannedTunnel::is_placed)) {
+    return false;
+  }
+  lowest_early_priority_ = priority_tunnels_.front()->priority;
+  bool has_undone = false;
+  for (PlannedTunnel* tunnel : small_tunnels_) {
+    if (tunnel->is_placed && tunnel->priority > lowest_early_priority_) {
+      set_placed(*tunnel, false);
+      has_undone = true;
+    }
+  }
+  return has_undone;
 }
 
 void Placement::start_pass(Pass pass) {
   pass_ = pass;
-  pass_failure_count_ = 0;
   pass_tunnels_.clear();
   pass_cuts_.clear();
-  for (PlannedTunnel* tunnel : priority_tunnels_) {
-    if (!tunnel->is_placed &&
+  const Priority priority = priority_tunnels_.front()->priority;
+  for (PlannedTunnel* tunnel : pass < Pass::kKeep ? small_tunnels_ : priority_tunnels_) {
+    if (!tunnel->is_placed && tunnel->priority >= priority &&
+        tunnel->priority <= std::max(priority, lowest_early_priority_) &&
         (pass > Pass::kLargestFirst || tunnel->choice.outcome <= PlanOutcome::kBypass)) {
       pass_tunnels_.push_back(tunnel);
     }
@@ -217,11 +238,11 @@ void Placement::start_pass(Pass pass) {
     return;
   }
   // A kept bypass may use the margin, so that a small change evicts none.
-  set_margins(pass == Pass::kLargestFirst || pass == Pass::kSmallestFirst);
-  if (pass == Pass::kLargestFirst || pass >= Pass::kNewPath) {
+  set_margins(pass == Pass::kSmall || pass == Pass::kLargestFirst);
+  if (has_margins_ || pass >= Pass::kNewPath) {
     std::ranges::reverse(pass_tunnels_);
   }
-  if (pass != Pass::kKeep && !pool_) {
+  if (!is_keeping() && !pool_) {
     prepare_searches();
   }
   if (pass >= Pass::kNewPath && !final_bandwidth_) {
@@ -279,10 +300,6 @@ void Placement::prepare_searches() {
   }
 }
 
-bool Placement::lacks_capacity() const {
-  return 100 * pass_failure_count_ > kShortagePercent * std::ssize(priority_tunnels_);
-}
-
 void Placement::set_margins(bool has_margins) {
   if (std::exchange(has_margins_, has_margins) != has_margins) {
     for (const EdgeIndex edge : loaded_edges_) {
@@ -325,17 +342,15 @@ bool Placement::can_keep_path(const PlannedTunnel& tunnel, const Bypass& bypass)
 
 void Placement::place_tunnel(PlannedTunnel& tunnel) {
   const bool keeps_path = pass_ < Pass::kNewPath;
-  if ((keeps_path && keep_bypass(tunnel)) || pass_ == Pass::kKeep) {
+  if ((keeps_path && keep_bypass(tunnel)) || is_keeping()) {
     return;
   }
   const BandwidthView& view = keeps_path ? initial_bandwidth_ : *final_bandwidth_;
   if (pass_cuts_.is_blocked(view, tunnel.current_edges, tunnel.bandwidth_mbps, keeps_path)) {
-    ++pass_failure_count_;
     return;
   }
   keeps_path ? place_bypass(tunnel) : place_new_path(tunnel);
   if (!tunnel.is_placed && pass_ != Pass::kPreempt) {
-    ++pass_failure_count_;
     pass_cuts_.record_failure(view, tunnel.current_edges, tunnel.bandwidth_mbps, keeps_path);
   }
 }

@@ -87,9 +87,10 @@ class Placement {
  private:
   // The passes over the tunnels of one priority. Each takes those that are still unplaced.
   enum class Pass : std::uint8_t {
-    kKeep,           // The smallest first, so that a link that has lost room evicts few tunnels.
-    kLargestFirst,   // Leaves a margin on every link, and skips the tunnels that had no bypass last time.
-    kSmallestFirst,  // Leaves the margin too, after undoing the tunnels that are larger than an unplaced one.
+    kKeepSmall,  // These two are like the next two, for the small tunnels down to `lowest_early_priority_`.
+    kSmall,
+    kKeep,          // The smallest first, so that a link that has lost room evicts few tunnels.
+    kLargestFirst,  // Leaves a margin on every link, and skips the tunnels that had no bypass last time.
     kFillMargins,
     kNewPath,  // This pass and the next place no bypass.
     kPreempt,
@@ -102,14 +103,16 @@ class Placement {
 
   using BypassFinder = absl::FunctionRef<std::optional<Bypass>(BypassWindow)>;
 
-  void restart_smallest_first();
   // Returns false if the plan is complete.
   bool start_next_pass();
   void start_priority();
+  // Undoes the small tunnels of lower priorities if the current one lacks a bypass. Returns whether any was
+  // placed.
+  bool undo_lower_priorities();
   void start_pass(Pass pass);
   void create_final_bandwidth();
   void prepare_searches();
-  [[nodiscard]] bool lacks_capacity() const;
+  [[nodiscard]] bool is_keeping() const { return pass_ == Pass::kKeepSmall || pass_ == Pass::kKeep; }
   void set_margins(bool has_margins);
   [[nodiscard]] PathQuery make_query(const PlannedTunnel& tunnel) const;
   [[nodiscard]] bool has_preferred_room(const PlannedTunnel& tunnel, EdgeIndex edge) const;
@@ -129,6 +132,7 @@ class Placement {
   PathFinder& finder_;
   std::vector<EdgeIndex> failed_edges_;
   std::vector<PlannedTunnel*> tunnels_;           // By priority, then the largest first.
+  std::vector<PlannedTunnel*> small_tunnels_;     // A subsequence of `tunnels_`.
   std::vector<PlannedTunnel*> released_tunnels_;  // They get no choice.
   BandwidthView initial_bandwidth_;               // With what the plan adds, before anything is released.
   std::vector<EdgeIndex> loaded_edges_;  // Those that the plan has added to. Only they have a margin.
@@ -146,9 +150,10 @@ class Placement {
   Duration target_time_{};           // Within which a repair should reach its head-end.
 
   std::span<PlannedTunnel*> priority_tunnels_;  // Those of the current priority.
+  // The highest priority that has lacked a bypass. The small tunnels of lower ones must not precede it.
+  Priority lowest_early_priority_ = kLowestPriority;
   Pass pass_ = Pass::kPreempt;
   std::vector<PlannedTunnel*> pass_tunnels_;  // What the current pass has yet to place, the next one last.
-  std::ptrdiff_t pass_failure_count_ = 0;
   FullCuts pass_cuts_;
 };
 

@@ -18,9 +18,10 @@ class Plans : public Scenario {
                    {.name = "bc4", .metric = 100}});
   }
 
-  void add_tunnels(int count, Mbps bandwidth_mbps) {
+  void add_tunnels(int count, Mbps bandwidth_mbps, Priority priority = kLowestPriority) {
     for (int index = 0; index < count; ++index) {
-      add_tunnel(fmt::format("a/t{}", index), {.tail_end = "c", .bandwidth_mbps = bandwidth_mbps});
+      add_tunnel(fmt::format("a/t{}", index),
+                 {.tail_end = "c", .bandwidth_mbps = bandwidth_mbps, .priority = priority});
     }
   }
 
@@ -137,9 +138,9 @@ TEST_F(Plans, ReturnAfterARestartOfEitherEnd) {
   }
 }
 
-TEST_F(Plans, LeaveTheLargestTunnelDownUnderShortageWithoutAnAttemptBeforeThePlannedTunnels) {
+TEST_F(Plans, LeaveTheLowestPriorityDownUnderShortageWithoutAnAttemptBeforeThePlannedTunnels) {
   add_tunnel("a/large", {.tail_end = "c", .bandwidth_mbps = 900});
-  add_tunnels(6, 320);
+  add_tunnels(6, 320, /*priority=*/4);
   wait_for_convergence();
   const std::uint64_t attempt_count = get_status("a").counters.at("setup_attempts");
 
@@ -159,7 +160,7 @@ TEST_F(Plans, LeaveTheLargestTunnelDownUnderShortageWithoutAnAttemptBeforeThePla
 
 TEST_F(Plans, DoNotKeepATunnelDownOnceItFits) {
   add_tunnel("a/large", {.tail_end = "c", .bandwidth_mbps = 900});
-  add_tunnels(6, 320);
+  add_tunnels(6, 320, /*priority=*/4);
   wait_for_convergence();
 
   for (int index = 0; index < 6; ++index) {
@@ -172,8 +173,8 @@ TEST_F(Plans, DoNotKeepATunnelDownOnceItFits) {
 }
 
 TEST_F(Plans, PreemptWhereFreeBandwidthDoesNotSuffice) {
-  add_tunnel("a/first", {.tail_end = "c", .bandwidth_mbps = 600, .priority = 1});
-  add_tunnel("a/second", {.tail_end = "c", .bandwidth_mbps = 700, .priority = 1});
+  add_tunnel("a/first", {.tail_end = "c", .bandwidth_mbps = 700, .priority = 1});
+  add_tunnel("a/second", {.tail_end = "c", .bandwidth_mbps = 600, .priority = 1});
   add_tunnel("b/victim",
              {.tail_end = "c", .bandwidth_mbps = 1000, .constraints = {.exclude_srlgs = {"conduit"}}});
   ASSERT_THAT(get_path("b/victim"), ElementsAre("bc3"));

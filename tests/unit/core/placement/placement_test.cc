@@ -82,15 +82,32 @@ TEST_F(PlacementTest, TunnelsBehindAFullCutNeedNoSearch) {
     priorities_by_bandwidth[bandwidth_mbps] = kLowestPriority;
   }
 
-  EXPECT_THAT(compute_plan(priorities_by_bandwidth),
-              testing::IsSupersetOf({Pair(600, "near"), Pair(601, "far"), Pair(602, "none")}));
+  std::map<Mbps, std::string> last_links = compute_plan(priorities_by_bandwidth);
+  EXPECT_EQ(std::erase_if(last_links, [](const auto& entry) { return entry.second == "none"; }), 98);
+  // The largest two of the tunnels that have a fifth of the bandwidth.
+  EXPECT_THAT(last_links, ElementsAre(Pair(619, "far"), Pair(620, "near")));
   EXPECT_LT(finder.get_search_count(), 10);
 }
 
-TEST_F(PlacementTest, PlanUnderShortageRestoresTheMostTunnels) {
-  EXPECT_THAT(compute_plan({{950, 7}, {940, 7}, {310, 7}, {300, 7}, {290, 7}}),
-              ElementsAre(Pair(290, "near"), Pair(300, "near"), Pair(310, "near"), Pair(940, "far"),
-                          Pair(950, "none")));
+TEST_F(PlacementTest, PlanUnderShortageRestoresTheSmallTunnelsAndThenTheLargest) {
+  EXPECT_THAT(compute_plan({{950, 7}, {780, 7}, {550, 7}, {520, 7}, {100, 7}, {90, 7}}),
+              ElementsAre(Pair(90, "near"), Pair(100, "near"), Pair(520, "none"), Pair(550, "none"),
+                          Pair(780, "near"), Pair(950, "far")));
+}
+
+TEST_F(PlacementTest, SmallTunnelsOfAnyPriorityGetTheShortestBypass) {
+  EXPECT_THAT(compute_plan({{950, 0}, {60, 7}, {50, 7}, {40, 4}}),
+              ElementsAre(Pair(40, "near"), Pair(50, "near"), Pair(60, "near"), Pair(950, "far")));
+}
+
+TEST_F(PlacementTest, SmallTunnelsYieldToAHigherPriorityWithoutABypass) {
+  EXPECT_THAT(compute_plan({{970, 0}, {960, 4}, {60, 7}, {35, 7}}),
+              ElementsAre(Pair(35, "near"), Pair(60, "none"), Pair(960, "near"), Pair(970, "far")));
+}
+
+TEST_F(PlacementTest, SmallTunnelsPrecedeTheirOwnPriorityAfterYielding) {
+  EXPECT_THAT(compute_plan({{1100, 0}, {970, 7}, {960, 7}, {60, 7}}),
+              ElementsAre(Pair(60, "near"), Pair(960, "none"), Pair(970, "far"), Pair(1100, "none")));
 }
 
 TEST_F(PlacementTest, PlanPreemptsOnlyForWhatFreeBandwidthCannotHold) {
@@ -100,7 +117,7 @@ TEST_F(PlacementTest, PlanPreemptsOnlyForWhatFreeBandwidthCannotHold) {
 
   EXPECT_THAT(
       compute_plan({{600, 4}, {700, 4}, {800, 4}, {500, 7}}),
-      ElementsAre(Pair(500, "none"), Pair(600, "far"), Pair(700, "none"), Pair(800, "near, preempting")));
+      ElementsAre(Pair(500, "none"), Pair(600, "none"), Pair(700, "near, preempting"), Pair(800, "far")));
 }
 
 TEST_F(PlacementTest, ReleasedBandwidthIsNotAlsoPreemptible) {
@@ -136,10 +153,10 @@ TEST_F(PlacementTest, NewTunnelDisplacesTheLargestBypassOfALowerPriority) {
 }
 
 TEST_F(PlacementTest, TunnelWithoutCapacityGetsABypassOnceOneFits) {
-  ASSERT_EQ(compute_plan({{600, 7}, {700, 7}, {800, 7}}).at(800), "none");
-  tunnels.erase(tunnels.begin());
+  ASSERT_EQ(compute_plan({{600, 7}, {700, 7}, {800, 7}}).at(600), "none");
+  tunnels.pop_back();
 
-  EXPECT_THAT(compute_plan({}), ElementsAre(Pair(700, "far"), Pair(800, "near")));
+  EXPECT_THAT(compute_plan({}), ElementsAre(Pair(600, "near"), Pair(700, "far")));
 }
 
 TEST_F(PlacementTest, SmallTunnelsShareBypassesUntilThoseAreFull) {
@@ -152,7 +169,7 @@ TEST_F(PlacementTest, SmallTunnelsShareBypassesUntilThoseAreFull) {
   for (const auto& [bandwidth_mbps, link] : compute_plan(priorities_by_bandwidth)) {
     loads_mbps[link] += bandwidth_mbps;
   }
-  EXPECT_THAT(loads_mbps, ElementsAre(Pair("far", 560), Pair("near", 980)));
+  EXPECT_THAT(loads_mbps, ElementsAre(Pair("far", 561), Pair("near", 979)));
   EXPECT_EQ(finder.get_search_count(), 2);
 }
 

@@ -184,8 +184,8 @@ TEST_F(SrlgPlanningTest, ChangeOfAnotherLinkSendsAndSearchesNothing) {
 }
 
 TEST_F(SrlgPlanningTest, EntryWithoutCapacityEndsAtOnceWhenALinkReturns) {
-  add_tunnel(1, 600);
-  add_tunnel(2, 700);
+  add_tunnel(1, 700);
+  add_tunnel(2, 600);
   run_planning();
   ASSERT_EQ(get_entry(2), "no capacity");
 
