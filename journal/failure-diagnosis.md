@@ -43,6 +43,20 @@ And the mates of a lost router did not wait at all, since their links have no SR
 The same trace on 600 real processes showed routers that started 500 planned repairs, ran out of budget, and started the last 4 to 19 between 8 and 37 ms later. Searches waited for a slice of their own too.
 A router now starts up to 2,000 planned repairs and its first searches in one slice. Its own gain was not measured.
 
+## A longer wait for a site
+
+With little spare capacity, a router that follows the conduit's plan takes bandwidth on which the site's plan counts, and the blocked repairs block further ones.
+So a tie with a site now lasts 3 ms longer. A further failure may also extend the wait, up to 8 ms in all; before, the first failure fixed its end. The simulator with 32 cores, one run each:
+
+| The busiest site; a wait longer by 0; 2; 3; 5 ms | Rerouted repairs | p99, ms | `bandwidth_restored_ms` |
+| --- | --- | --- | --- |
+| `-tight` | 894; 144; 68; 68 | 521; 406; 409; 409 | 486; 378; 377; 377 |
+| A fresh network (seed 21, headroom 0.75) | 1,774; not run; 570; 570 | 398; not run; 196; 196 | 475; not run; 217; 217 |
+| `pomona-600` | 401; 402; 402; 402 | 49 in all | 49 in all |
+
+The busiest conduit of `pomona-600` and of `-tight`, and the busiest router of `pomona-600`, took exactly as long as before. A conduit pays only if it ties, and if the report of its far end comes late.
+By the link delays, that report is later than the old wait for about a fifth of the conduits, and by over 1.5 ms for 3% of them.
+
 ## What remains
 
 - A site whose only link to the lost one is a long express link, and that is adjacent to no other neighbor, hears nothing in time. For the busiest site that is 15% of the tunnels, and crankback corrects them.

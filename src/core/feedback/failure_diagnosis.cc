@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kMinEvidenceWait = std::chrono::microseconds(1500);
 constexpr Duration kMaxEvidenceWait = std::chrono::milliseconds(5);
+// The other neighbors of a site are farther than the other end of a conduit, whose report ends the wait. See
+// journal/failure-diagnosis.md.
+constexpr Duration kSiteEvidenceWait = std::chrono::milliseconds(3);
 
 struct Candidate {
   GroupId srlg;
@@ -108,7 +111,8 @@ class Diagnoser {
     } else if (!candidates.empty()) {
       const bool is_router_rival =
           best_count > 1 && router.failure_count == best_count && !is_alive(is_router);
-      suspect_srlgs(candidates, is_site_rival || is_router_rival);
+      suspect_srlgs(candidates, is_site_rival || is_router_rival,
+                    is_site_rival ? kSiteEvidenceWait : Duration{});
     } else {
       erase_explained(false, std::bind_front(&Diagnoser::may_be_local_router_loss, this));
       return false;
@@ -126,27 +130,31 @@ class Diagnoser {
            });
   }
 
-  void suspect_srlgs(const std::vector<Candidate>& candidates, bool has_rival) {
+  void suspect_srlgs(const std::vector<Candidate>& candidates, bool has_rival, Duration added_wait) {
     for (const Candidate& candidate : candidates) {
       (candidate.is_confirmed() ? diagnosis_.suspects : diagnosis_.unconfirmed_srlgs)
           .push_back(candidate.srlg);
     }
     const bool is_certain = candidates.size() == 1 && candidates.front().is_confirmed() && !has_rival;
-    erase_explained(is_certain, [&](const LinkFailure& failure) {
-      return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
-        return std::ranges::count(graph_.get_srlgs(failure.edge), candidate.srlg) > 0;
-      });
-    });
+    erase_explained(
+        is_certain,
+        [&](const LinkFailure& failure) {
+          return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+            return std::ranges::count(graph_.get_srlgs(failure.edge), candidate.srlg) > 0;
+          });
+        },
+        added_wait);
   }
 
   // The cut lies somewhere along the link, so the other failures of the same cause arrive within about its
   // delay.
-  void erase_explained(bool is_certain, const std::function<bool(const LinkFailure&)>& is_explained) {
+  void erase_explained(bool is_certain, const std::function<bool(const LinkFailure&)>& is_explained,
+                       Duration added_wait = {}) {
     for (const LinkFailure& failure : unexplained_) {
       if (!is_certain && is_explained(failure)) {
         const Duration wait = kMinEvidenceWait + Duration(graph_.get_edge(failure.edge).delay_us);
-        diagnosis_.evidence_deadline =
-            std::max(diagnosis_.evidence_deadline, failure.time + std::min(wait, kMaxEvidenceWait));
+        diagnosis_.evidence_deadline = std::max(diagnosis_.evidence_deadline,
+                                                failure.time + std::min(wait, kMaxEvidenceWait) + added_wait);
       }
     }
     std::erase_if(unexplained_, is_explained);

@@ -20,6 +20,8 @@ constexpr std::size_t kBatchMessageCount = 3000;
 // Batches are paced to about the time that a router needs for a repair, so that none catches up with another.
 // A slice that waits for a core starts all that have become due, since further frames would add to the load.
 constexpr Duration kRepairInterval = std::chrono::microseconds(8);
+// Each further failure may extend the wait for the diagnosis, up to this time in all.
+constexpr Duration kMaxDiagnosisTime = std::chrono::milliseconds(8);
 // The repairs of a failure aim at the time that this share of them needs on the old routes, plus a detour.
 constexpr std::ptrdiff_t kTargetPercent = 95;
 constexpr Duration kDetourTime = std::chrono::milliseconds(4);
@@ -110,7 +112,7 @@ void Restoration::take_detached_hops() {
     }
   }
   if (!was_waiting && !detached_hops_.empty()) {
-    diagnosis_deadline_ = ted_.get_diagnosis().evidence_deadline;
+    diagnosis_deadline_ = context_.now.monotonic + kMaxDiagnosisTime;
     const auto time = times.begin() + (std::ssize(times) * kTargetPercent / 100);
     std::ranges::nth_element(times, time);
     router_.set_target_time(context_.now.monotonic + std::min(*time + kDetourTime, kMaxTargetTime));

@@ -242,5 +242,27 @@ TEST_F(SitePlans, AreChosenAlthoughEachNeighborLosesOneConduit) {
   EXPECT_EQ(get_status("b").counters.at("repairs_searched"), 0);
 }
 
+// The notifications between the two neighbors of the site take 2 ms longer than those within a conduit may.
+TEST_F(SitePlans, AreChosenAlthoughTheNeighborsAreFarApart) {
+  start_network({{.name = "xy", .delay = 10us},
+                 {.name = "ax", .delay = 1ms, .srlgs = {"west"}},
+                 {.name = "ay", .delay = 1ms, .srlgs = {"west"}},
+                 {.name = "bx", .delay = 1ms, .srlgs = {"east"}},
+                 {.name = "by", .delay = 1ms, .srlgs = {"east"}},
+                 {.name = "cy", .delay = 5ms, .srlgs = {"north"}},
+                 {.name = "bc", .delay = 4500us, .srlgs = {"northeast"}},
+                 {.name = "ab", .metric = 100, .delay = 4500us, .srlgs = {"south"}}});
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 100});
+  wait_for_convergence();
+
+  for (const char* link : {"ax", "ay", "bx", "by", "cy"}) {
+    cut_link(link);
+  }
+  run_for(10ms);
+
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ab"));
+  EXPECT_TRUE(get_events("a/t").back().setup.used_plan);
+}
+
 }  // namespace
 }  // namespace pomona
