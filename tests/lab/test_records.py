@@ -1,5 +1,7 @@
 """Outages, availability and changes on real processes, through the command line."""
+import contextlib
 import csv
+import http.client
 import io
 import time
 import tomllib
@@ -159,6 +161,26 @@ def test_changes_name_the_token_and_both_values(lab, tmp_path):
             for row in changes] == [("night-shift", 1000, 2000), ("night-shift", 2000, 3000),
                                     ("admin", 3000, None)]
     assert "bandwidth_mbps: 1G -> 2G" in lab.run("changes", "--user", "night-shift").stdout
+
+
+def test_concurrent_queries_of_changes_stay_within_the_memory_limit(ring):
+    """A list of 12,000 changes holds about 10 MB of the 16 MiB, until its client has read it."""
+    for version in range(12):
+        tunnels = [{"name": f"t{index}", "tail_end": "r1", "bandwidth_mbps": 1, "description": str(version)}
+                   for index in range(1000)]
+        wait_until(lambda: ring.call_api("r0", "POST", "/v1/tunnel-batches", {"tunnels": tunnels})[0] == 200)
+    headers = {"Authorization": f"Bearer {ring.read_inventory()['token']}"}
+    address = ring.get_router("r0")["api"].removeprefix("http://")
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(contextlib.closing(http.client.HTTPConnection(address)))
+                       for _ in range(20)]
+        for connection in connections:
+            connection.request("GET", "/v1/changes", headers=headers)
+        responses = [connection.getresponse() for connection in connections]
+        statuses = [response.status for response in responses]
+    assert set(statuses) <= {200, 503}
+    assert statuses.count(200) <= 3
+    assert wait_until(lambda: ring.call_api("r0", "GET", "/v1/changes?limit=1")[0] == 200)
 
 
 def test_a_drain_keeps_its_reason(lab):

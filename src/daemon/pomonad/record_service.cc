@@ -202,10 +202,25 @@ void RecordService::query_availability(RecordQuery query, Handler<AvailabilityRe
 }
 
 void RecordService::query_changes(RecordQuery query, Handler<ChangeList> handle_result) {
+  change_queries_.emplace_back(std::move(query), std::move(handle_result));
+  if (change_queries_.size() == 1) {
+    start_change_query();
+  }
+}
+
+// A query copies all segments, so only one runs at a time.
+void RecordService::start_change_query() {
+  const Handler<ChangeList> finish_query = [this](tl::expected<ChangeList, CommandError> result) {
+    change_queries_.front().second(std::move(result));
+    change_queries_.pop_front();
+    if (!change_queries_.empty()) {
+      start_change_query();
+    }
+  };
   auto saved = host_.run_query(std::mem_fn(&Router::get_change_segments));
-  reader_.submit_job([router = config_.settings.name, saved = std::move(saved), query = std::move(query),
-                      handler = std::move(handle_result)] {
-    return bind_result(handler, saved.map([&](const ChangeSegments& segments) {
+  reader_.submit_job([router = config_.settings.name, saved = std::move(saved),
+                      query = change_queries_.front().first, finish_query] {
+    return bind_result(finish_query, saved.map([&](const ChangeSegments& segments) {
       return select_changes(router, segments, query);
     }));
   });

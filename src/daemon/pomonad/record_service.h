@@ -4,6 +4,7 @@
 // on the start of a crash's outage permits, and none starts just after a failure, even for a query.
 #pragma once
 
+#include <deque>
 #include <future>
 
 #include "daemon/http/background_worker.h"
@@ -53,6 +54,7 @@ class RecordService final : public RecordBackend {
     std::string last_error;
   };
 
+  void start_change_query();
   void submit_query(Query query);
   void answer_queries(const std::shared_future<PassResult>& result);
   // Returns why the router has no batch, if so.
@@ -68,6 +70,7 @@ class RecordService final : public RecordBackend {
   bool is_pass_running_ = false;
   std::vector<Query> waiting_queries_;
   std::vector<Query> pass_queries_;  // They arrived before the running pass started.
+  std::deque<std::pair<RecordQuery, Handler<ChangeList>>> change_queries_;  // The first is running.
   TimePoint query_deadline_ = kNever;
   WriterState writer_state_;
   OutageStore store_;  // Only the writer's thread uses it.

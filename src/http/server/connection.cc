@@ -66,6 +66,10 @@ std::string describe_connection_limit(const ListenerSettings& settings) {
   return fmt::format("the server has reached its limit of {} connections", get_connection_limit(settings));
 }
 
+HttpResponse make_memory_refusal() {
+  return make_retry_response("overloaded", "the server holds too many large requests and responses");
+}
+
 }  // namespace
 
 HttpConnection::HttpConnection(SocketStream::Socket socket, std::shared_ptr<ServerState> server)
@@ -335,7 +339,7 @@ HttpConnection::Task<HttpConnection::Refusal> HttpConnection::read_body(RequestP
     if (held_bytes_ < body_bytes && body_bytes > kLargeInputBytes) {
       if (is_memory_exhausted()) {
         report_problem(ClientProblem::kMemoryLimit, "refused a large body");
-        co_return make_retry_response("overloaded", "the server holds too many large requests and responses");
+        co_return make_memory_refusal();
       }
       held_bytes_ = body_bytes;
     }
@@ -382,11 +386,21 @@ void HttpConnection::dispatch_request(HttpRequest request) {
   server_->service->handle_request(*shared_request,
                                    [connection = weak_from_this(), shared_request](HttpResponse response) {
                                      if (const auto self = connection.lock()) {
-                                       self->held_bytes_ += response.snapshot_bytes;
-                                       self->response_ = std::move(response);
-                                       self->schedule_wakeup({});
+                                       self->accept_response(*shared_request, std::move(response));
                                      }
                                    });
+}
+
+void HttpConnection::accept_response(const HttpRequest& request, HttpResponse response) {
+  // Concurrent queries that the service answers later have all passed its check of the memory.
+  if (request.method == "GET" && response.snapshot_bytes > 0 && !request.is_memory_exhausted &&
+      is_memory_exhausted()) {
+    report_problem(ClientProblem::kMemoryLimit, "refused a large response");
+    response = make_memory_refusal();
+  }
+  held_bytes_ += response.snapshot_bytes;
+  response_ = std::move(response);
+  schedule_wakeup({});
 }
 
 // Output

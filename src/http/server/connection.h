@@ -92,6 +92,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   Task<Refusal> read_body(RequestParser& parser);
   [[nodiscard]] HttpResponse describe_parse_error(boost::system::error_code error) const;
   void dispatch_request(HttpRequest request);
+  void accept_response(const HttpRequest& request, HttpResponse response);
 
   Task<> send_response(Framing framing);
   Task<BodySource::Progress> produce_slice(BodySource::Progress progress);
