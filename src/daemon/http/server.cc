@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "daemon/http/background_worker.h"
 #include "daemon/http/endpoints.h"
@@ -11,14 +12,35 @@
 namespace pomona {
 namespace {
 
-bool matches_token(const Credentials& credentials, const std::string& token) {
-  return is_token_hash(token) ? is_same_token(hash_token(credentials.token), token)
-                              : is_same_token(credentials.token, token);
+struct TokenOwner {
+  Access access = Access::kNone;
+  std::string user = "admin";
+};
+
+// The keys are hashes, so the time of a lookup reveals nothing about a token.
+using TokenOwners = std::map<std::string, TokenOwner>;
+
+TokenOwners index_tokens(const HttpSettings& settings) {
+  TokenOwners owners;
+  for (const std::string& token : settings.read_only_tokens) {
+    owners[get_listed_hash(token)].access = Access::kReadOnly;
+  }
+  for (const std::string& token : settings.tokens) {
+    owners[get_listed_hash(token)].access = Access::kAdmin;
+  }
+  for (const auto& [token, user] : settings.token_names) {
+    if (const auto owner = owners.find(get_listed_hash(token)); owner != owners.end()) {
+      owner->second.user = user;
+    }
+  }
+  return owners;
 }
 
 tl::expected<void, std::string> check_tokens(const HttpSettings& settings) {
-  if (settings.tokens.empty() ||
-      std::ranges::find_first_of(settings.tokens, settings.read_only_tokens) != settings.tokens.end()) {
+  const std::set<std::string> read_only(settings.read_only_tokens.begin(), settings.read_only_tokens.end());
+  if (settings.tokens.empty() || std::ranges::any_of(settings.tokens, [&](const std::string& token) {
+        return read_only.contains(token);
+      })) {
     return tl::unexpected<std::string>("the API has no admin token, or one that is also a read-only token");
   }
   return {};
@@ -30,25 +52,20 @@ class HttpServer::Service : public HttpService {
  public:
   Service(HttpSettings settings, ApiBackend& backend, std::uint64_t boot_id, BackgroundWorker& worker)
       : settings_(std::move(settings)),
+        owners_(index_tokens(settings_)),
         services_{backend, EventBuffer(boot_id, settings_.max_event_bytes),
                   std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now()),
                   std::bind_front(&BackgroundWorker::submit_job, &worker)} {}
 
   [[nodiscard]] tl::expected<Access, HttpResponse> authorize(const Credentials& credentials) const override {
-    const auto matches = std::bind_front(matches_token, std::cref(credentials));
-    if (std::ranges::any_of(settings_.tokens, matches)) {
-      return Access::kAdmin;
-    }
-    if (std::ranges::any_of(settings_.read_only_tokens, matches)) {
-      return Access::kReadOnly;
+    if (const auto owner = owners_.find(hash_token(credentials.token)); owner != owners_.end()) {
+      return owner->second.access;
     }
     return tl::unexpected(make_unauthorized_response());
   }
 
   [[nodiscard]] std::string identify_user(const Credentials& credentials) const override {
-    const auto named = std::ranges::find_if(
-        settings_.token_names, [&](const auto& entry) { return matches_token(credentials, entry.first); });
-    return named == settings_.token_names.end() ? "admin" : named->second;
+    return owners_.at(hash_token(credentials.token)).user;
   }
 
   void handle_request(const HttpRequest& request, const ResponseHandler& respond) override {
@@ -80,6 +97,7 @@ class HttpServer::Service : public HttpService {
 
   void apply_settings(const HttpSettings& settings) {
     settings_ = settings;
+    owners_ = index_tokens(settings);
     services_.events.set_max_bytes(settings.max_event_bytes);
   }
 
@@ -87,6 +105,7 @@ class HttpServer::Service : public HttpService {
 
  private:
   HttpSettings settings_;
+  TokenOwners owners_;
   ApiServices services_;
 };
 

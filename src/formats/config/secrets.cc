@@ -8,6 +8,7 @@
 #include <openssl/sha.h>
 
 #include <algorithm>
+#include <set>
 
 #include "core/model/invariant.h"
 #include "formats/files/files.h"
@@ -20,6 +21,7 @@ using Values = std::vector<std::string>;
 constexpr std::string_view kTokenHashPrefix = "sha256:";
 constexpr std::string_view kSecretNamePrefix = "name=";
 constexpr std::size_t kMaxSecretNameLength = 64;
+constexpr std::size_t kMaxSecretCount = 10'000;  // A reload parses and hashes them on the event loop.
 
 tl::expected<void, std::string> check_mode(const std::filesystem::path& file) {
   using std::filesystem::perms;
@@ -67,12 +69,22 @@ tl::expected<Values, std::string> parse_secrets(const std::string& text, const s
             fmt::format("{}:{}: an earlier line gives this secret another name", file.string(), line_number));
       }
     }
+    if (values.size() == kMaxSecretCount) {
+      return tl::unexpected(fmt::format("{}:{}: the file lists more than {} secrets", file.string(),
+                                        line_number, kMaxSecretCount));
+    }
     values.emplace_back(value);
   }
   if (values.empty()) {
     return tl::unexpected(fmt::format("{}: the file lists no secret", file.string()));
   }
   return values;
+}
+
+std::set<std::string> collect_token_hashes(const Values& tokens) {
+  std::set<std::string> hashes;
+  std::ranges::transform(tokens, std::inserter(hashes, hashes.end()), get_listed_hash);
+  return hashes;
 }
 
 }  // namespace
@@ -95,17 +107,18 @@ tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config,
       return tl::unexpected(content.error());
     }
   }
-  const auto get_hash = [](const std::string& value) {
-    return is_token_hash(value) ? value : hash_token(value);
-  };
-  const auto has_token = [&](const Values& tokens, const std::string& token) {
-    return std::ranges::count(tokens, get_hash(token), get_hash) > 0;
-  };
+  const std::set<std::string> admin_hashes = collect_token_hashes(secrets.admin_tokens);
+  const std::set<std::string> previous_hashes =
+      collect_token_hashes(previous ? previous->admin_tokens : Values());
   std::erase_if(secrets.read_only_tokens, [&](const std::string& token) {
-    return previous && has_token(previous->admin_tokens, token) && has_token(secrets.admin_tokens, token);
+    const std::string hash = get_listed_hash(token);
+    return previous_hashes.contains(hash) && admin_hashes.contains(hash);
   });
-  if (std::erase_if(secrets.admin_tokens, std::bind_front(has_token, secrets.read_only_tokens)) > 0 &&
-      !previous) {
+  const std::set<std::string> read_only_hashes = collect_token_hashes(secrets.read_only_tokens);
+  const auto is_read_only = [&](const std::string& token) {
+    return read_only_hashes.contains(get_listed_hash(token));
+  };
+  if (std::erase_if(secrets.admin_tokens, is_read_only) > 0 && !previous) {
     return tl::unexpected(fmt::format("{}: a read-only token is also listed as an admin token",
                                       config.api.read_only_token_file.string()));
   }
@@ -133,7 +146,7 @@ tl::expected<void, std::string> copy_token_hashes(const std::filesystem::path& s
     for (std::string& line : lines) {
       const std::string suffix =
           names.contains(line) ? fmt::format(" {}{}", kSecretNamePrefix, names.at(line)) : "";
-      line = fmt::format("{}{}", is_token_hash(line) ? line : hash_token(line), suffix);
+      line = fmt::format("{}{}", get_listed_hash(line), suffix);
     }
     return write_secret_file(lines, target);
   });
@@ -147,6 +160,10 @@ std::string hash_token(std::string_view token) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(token.data()), token.size(), digest.data());
   return fmt::format("{}{:02x}", kTokenHashPrefix, fmt::join(digest, ""));
+}
+
+std::string get_listed_hash(const std::string& value) {
+  return is_token_hash(value) ? value : hash_token(value);
 }
 
 std::string generate_secret() {

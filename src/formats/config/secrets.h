@@ -44,6 +44,8 @@ tl::expected<void, std::string> copy_token_hashes(const std::filesystem::path& s
 // A token file may list "sha256:" and a token's hash in place of the token. hash_token returns that form.
 bool is_token_hash(std::string_view value);
 std::string hash_token(std::string_view token);
+// `value` is a token or its hash, from a token file.
+std::string get_listed_hash(const std::string& value);
 
 // Returns 256 random bits as hexadecimal digits.
 std::string generate_secret();

@@ -26,6 +26,13 @@ TEST_F(SecretFile, ListsSeveralValuesInOrder) {
               ElementsAre("0123456789abcdef", "fedcba9876543210"));
 }
 
+TEST_F(SecretFile, ListsAtMost10000Values) {
+  std::vector<std::string> lines(10'000, "0123456789abcdef");
+  EXPECT_TRUE(write_and_read(lines));
+  lines.push_back(lines.front());
+  EXPECT_THAT(write_and_read(lines).error(), HasSubstr(":10001: the file lists more than 10000 secrets"));
+}
+
 TEST_F(SecretFile, NameFollowsAValueAndItsHash) {
   ASSERT_TRUE(write_and_read({"0123456789abcdef\tname=ops@example.com\r", "fedcba9876543210"}));
   ASSERT_TRUE(copy_token_hashes(file, file));
