@@ -47,7 +47,8 @@ class Adjacency {
   // Requires a connection. The notice is an empty datagram: an end runs, but its event loop is stalled.
   void handle_stall_notice(TimePoint arrival_time);
   // The arguments apply until the next tick.
-  void handle_keepalive_tick(LeaseGrace grace = {}, bool is_overloaded = false);
+  void handle_keepalive_tick(LeaseGrace grace = {}, bool is_overloaded = false,
+                             bool has_stall_notices = false);
   void raise_max_renewal_grace(Duration grace);
   // See SilenceTimer::record_lag.
   void record_lag(TimePoint due_time, Duration grace);
@@ -216,6 +217,8 @@ class Adjacency {
   }
   [[nodiscard]] TimePoint get_keepalive_time() const;
   [[nodiscard]] Timers choose_announced_timers() const;
+  // The hold time that a frame announces instead of a short one, or 0.
+  [[nodiscard]] Duration get_silence_limit() const;
   [[nodiscard]] Timers get_window_timers() const;
 
   LinkId link_;
@@ -225,6 +228,7 @@ class Adjacency {
   Timers timers_;
   DelayMonitor delay_monitor_;
   bool is_overloaded_ = false;
+  bool has_stall_notices_ = false;  // The host sends them.
   LeaseGrace grace_;
   Duration lag_grace_{};
   std::uint64_t earlier_signaling_count_ = 0;   // It exceeds the counts of all earlier connections.

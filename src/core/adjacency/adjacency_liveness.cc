@@ -130,13 +130,15 @@ void Adjacency::record_renewal(TimePoint old_expiry, TimePoint now) {
 // After a lost datagram, the link may lose two more in a row.
 void Adjacency::restart_silence_timer(const wire::Lease& message, TimePoint arrival_time) {
   const Timers timers = get_negotiated_timers();
+  const Duration announced_time = std::chrono::milliseconds(message.hold_time_ms());
   Duration hold_time{};
-  if (message.hold_time_ms() != 0 && arrival_time > connection_->stall_time) {
-    hold_time = std::max<Duration>(std::chrono::milliseconds(message.hold_time_ms()), timers.hold_time);
+  if (announced_time > Duration{} && arrival_time > connection_->stall_time) {
+    hold_time = std::max(announced_time, timers.hold_time);
     hold_time +=
         connection_->datagrams.has_recent_loss(arrival_time) ? 2 * timers.keepalive_interval : Duration{};
   }
-  connection_->silence.record_arrival(arrival_time, hold_time);
+  connection_->silence.record_arrival(arrival_time, hold_time,
+                                      /*is_limit=*/announced_time >= Timers{}.hold_time);
 }
 
 void Adjacency::update_expiry() {
@@ -182,7 +184,8 @@ std::string_view Adjacency::describe_expiry() const {
                                         : "the lease expired";
 }
 
-void Adjacency::handle_keepalive_tick(LeaseGrace grace, bool is_overloaded) {
+void Adjacency::handle_keepalive_tick(LeaseGrace grace, bool is_overloaded, bool has_stall_notices) {
+  has_stall_notices_ = has_stall_notices;
   grace_ = grace;
   is_overloaded_ = is_overloaded;
   if (connection_) {
@@ -235,6 +238,16 @@ Timers Adjacency::choose_announced_timers() const {
   return timers;
 }
 
+// However late this router runs, a keepalive or a stall notice then leaves in time. So the peer's lease needs
+// no grace for silence, which would delay the repairs of a silent cut until evidence expires.
+Duration Adjacency::get_silence_limit() const {
+  const Timers timers = get_lease_timers(get_negotiated_timers());
+  return has_stall_notices_ && connection_->datagrams.is_confirmed() &&
+                 connection_->pacer.get_window().is_fast()
+             ? timers.hold_time + 2 * timers.keepalive_interval + get_limit_grace(lag_grace_)
+             : Duration{};
+}
+
 // The queue of a slow link must fit its hold time. A fast link announces its queue instead.
 Timers Adjacency::get_window_timers() const {
   const Timers timers = get_negotiated_timers();
@@ -247,9 +260,10 @@ void Adjacency::fill_lease(wire::Lease& message, TimePoint now) {
   message.set_is_backlogged(is_backlogged());
   message.set_received_datagram_number(connection.datagrams.get_received_number());
   const Timers timers = choose_announced_timers();
-  if (connection.is_up && timers.hold_time < Timers{}.hold_time) {
+  const Duration hold_time = timers.hold_time < Timers{}.hold_time ? timers.hold_time : get_silence_limit();
+  if (connection.is_up) {
     message.set_hold_time_ms(
-        static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(timers.hold_time).count()));
+        static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(hold_time).count()));
   }
   // Other frames do not postpone a heartbeat, so that those of all links keep sharing their wake-up.
   const Duration interval = timers.keepalive_interval;

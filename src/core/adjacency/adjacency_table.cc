@@ -227,7 +227,7 @@ bool AdjacencyTable::run_timers(bool may_advance) {
   const LeaseGrace grace = context_.overload.get_lease_grace();
   next_tick_ = context_.now.monotonic + keepalive_interval_;
   for (Adjacency& adjacency : adjacencies_) {
-    adjacency.handle_keepalive_tick(grace, context_.overload.is_batching());
+    adjacency.handle_keepalive_tick(grace, context_.overload.is_batching(), has_stall_notices_);
     earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
   }
   return true;

@@ -40,6 +40,7 @@ class AdjacencyTable {
   [[nodiscard]] TimePoint get_next_deadline() const;
   // See Router::get_stall_timeout.
   [[nodiscard]] Duration get_stall_timeout() const;
+  void enable_stall_notices() { has_stall_notices_ = true; }
 
   std::vector<AdjacencyChange> take_changes();
   // Returns whether the measured delay of any link has changed since the last call.
@@ -75,6 +76,7 @@ class AdjacencyTable {
   std::vector<LinkId> links_;           // The same order. Searching these touches one cache line.
   std::vector<AdjacencyChange> changes_;
   bool has_delay_change_ = false;
+  bool has_stall_notices_ = false;
   TimePoint next_tick_ = kNever;
   KeepaliveLag lag_;
   TimePoint earliest_expiry_ =

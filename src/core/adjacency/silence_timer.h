@@ -11,12 +11,18 @@
 
 namespace pomona {
 
+// A silence limit allows for the lag of a saturated machine itself, so only a far greater one extends it.
+constexpr Duration get_limit_grace(Duration lag_grace) {
+  return std::max<Duration>(lag_grace - std::chrono::milliseconds(500), {});
+}
+
 class SilenceTimer {
  public:
-  // With a `hold_time` of 0, only the lease applies until the next frame.
-  void record_arrival(TimePoint arrival_time, Duration hold_time) {
+  // With a `hold_time` of 0, only the lease applies until the next frame. See Adjacency::get_silence_limit.
+  void record_arrival(TimePoint arrival_time, Duration hold_time, bool is_limit = false) {
     arrival_time_ = arrival_time;
     hold_time_ = hold_time;
+    is_limit_ = is_limit;
     grace_ = next_grace_;
   }
 
@@ -33,7 +39,8 @@ class SilenceTimer {
   }
 
   [[nodiscard]] TimePoint get_expiry() const {
-    return hold_time_ > Duration{} ? arrival_time_ + hold_time_ + grace_ : kNever;
+    const Duration grace = is_limit_ ? get_limit_grace(grace_) : grace_;
+    return hold_time_ > Duration{} ? arrival_time_ + hold_time_ + grace : kNever;
   }
 
  private:
@@ -41,6 +48,7 @@ class SilenceTimer {
   Duration hold_time_{};
   Duration grace_{};
   Duration next_grace_{};  // It applies from the next arrival.
+  bool is_limit_ = false;
 };
 
 // How late a router's keepalives have left recently.

@@ -221,6 +221,10 @@ Duration Router::get_stall_timeout() const {
   return modules_->link_state.get_adjacencies().get_stall_timeout();
 }
 
+void Router::enable_stall_notices() {
+  modules_->link_state.get_adjacencies().enable_stall_notices();
+}
+
 const RouterSettings& Router::get_settings() const {
   return modules_->settings;
 }

@@ -98,6 +98,8 @@ class Router {
   // A host that is this late for Output::read_deadline may send an empty datagram on each link, after which
   // the neighbors wait longer. See docs/protocol/keepalives.md#stall-notices.
   [[nodiscard]] Duration get_stall_timeout() const;
+  // The host always does so. Neighbors then detect this router's silence in time under any load.
+  void enable_stall_notices();
   [[nodiscard]] const RouterSettings& get_settings() const;
   [[nodiscard]] std::uint64_t get_boot_id() const;
 

@@ -80,6 +80,7 @@ class RouterHost {
   Router router_;
   TimePoint next_deadline_{};
   TimePoint read_deadline_{};
+  TimePoint slice_start_;
   TimePoint batching_end_;
   bool is_shedding_load_ = false;
   bool is_repairing_ = false;

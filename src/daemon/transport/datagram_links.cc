@@ -192,7 +192,7 @@ void DatagramLinks::set_keepalive_deadline(TimePoint time, Duration timeout) {
   if (!announcer_) {
     announcer_.emplace();
   }
-  announcer_->set_deadline(std::max(time, read_monotonic_clock()), timeout);
+  announcer_->set_deadline(time, timeout);
   update_stall_notices();
 }
 

@@ -159,6 +159,34 @@ TEST_F(AdjacencyTest, AgesOfADatagramWaitForTheSignalingThatWasSentBeforeIt) {
   EXPECT_THAT(near_end.take_early_ages().at(0).ages, testing::ElementsAre(7));
 }
 
+TEST_F(AdjacencyTest, LeaseGraceDoesNotExtendTheSilenceOfAPeerThatSendsStallNotices) {
+  while (near_end.needs_frame(now) || far_end.needs_frame(now)) {
+    exchange_frames();
+  }
+  const auto run_late_tick = [this](bool has_stall_notices) {
+    for (const auto& [sender, receiver] : {std::pair(&near_end, &far_end), std::pair(&far_end, &near_end)}) {
+      sender->record_lag(now, 500ms);
+      sender->handle_keepalive_tick({3s}, /*is_overloaded=*/false, has_stall_notices);
+      exchange_frames();
+      std::vector<LinkFrame> datagrams;
+      sender->add_due_datagram(now, datagrams);
+      wire::Frame frame;
+      ASSERT_TRUE(frame.ParseFromString(datagrams.at(0).bytes) && receiver->handle_datagram(frame, now));
+    }
+  };
+  run_late_tick(/*has_stall_notices=*/false);
+  run_late_tick(/*has_stall_notices=*/false);
+  EXPECT_GT(near_end.get_expiry(), now + 3s);
+
+  run_late_tick(/*has_stall_notices=*/true);
+  EXPECT_EQ(near_end.get_expiry(), now + 1200ms);
+  near_end.record_lag(now, 800ms);
+  EXPECT_EQ(near_end.get_expiry(), now + 1500ms);
+
+  near_end.handle_stall_notice(now + 400ms);
+  EXPECT_GT(near_end.get_expiry(), now + 3s);
+}
+
 TEST(SilenceTimerTest, LowerGraceAppliesOnlyFromTheNextArrival) {
   const TimePoint start{1h};
   SilenceTimer timer;
