@@ -17,6 +17,9 @@ constexpr Duration kMinRepairWindowGap = milliseconds(50);
 // Each extension costs a round of notices, and many routers renew the window at about the same time.
 constexpr Duration kMinRepairWindowExtension = kRepairWindow / 4;
 
+// On a saturated machine, repairs make a few slices very late for this long. Refused calls would not help.
+constexpr Duration kMaxRepairLoadTime = seconds(2);
+
 constexpr Duration kToleratedLag = milliseconds(2);
 constexpr Duration kSaturationLag = milliseconds(6);
 // A burst is over soon, and a wait at each hop would only lengthen it. So nothing is batched for
@@ -73,7 +76,8 @@ void OverloadPolicy::record_slice(TimePoint due_time, TimePoint now) {
   // One stall does not count.
   const Duration lag = std::min(now - due_time, 2 * kMaxWakeupDelay);
   const Duration sample = std::min(lag, std::exchange(last_lag_, lag));
-  is_shedding_load_ = sample > kMaxWakeupDelay;
+  const bool follows_failure = now < repair_window_end_ + kMaxRepairLoadTime;
+  is_shedding_load_ = sample > kMaxWakeupDelay && (!follows_failure || average_lag_ > kMaxWakeupDelay);
   const Duration elapsed = std::min(now - std::exchange(last_sample_time_, now), kDecayTime / 4);
   const Duration averaging_time = sample > average_lag_ ? kRiseTime : kDecayTime;
   const Duration weight = std::min(elapsed, averaging_time / 4);

@@ -124,6 +124,14 @@ TEST_F(OverloadPolicyTest, ShedsLoadOnlyWhileConsecutiveSlicesAreVeryLate) {
   EXPECT_FALSE(policy.is_shedding_load());
 }
 
+TEST_F(OverloadPolicyTest, ShedsLoadAfterAFailureOnlyIfTheLagLasts) {
+  policy.open_repair_window(now, kRepairWindow);
+  run_with_lag(300ms, 150ms);
+  EXPECT_FALSE(policy.is_shedding_load());
+  run_with_lag(500ms, 150ms);
+  EXPECT_TRUE(policy.is_shedding_load());
+}
+
 TEST_F(OverloadPolicyTest, SlippingTicksLengthenLeasesUpToALimit) {
   record_ticks(5, 2s);
   EXPECT_EQ(policy.get_lease_grace().base, Timers{}.hold_time + 3s);
