@@ -9,6 +9,8 @@
 namespace pomona {
 namespace {
 
+constexpr Duration kMaxLateRepairTime = std::chrono::seconds(1);
+
 std::uint64_t draw_seed() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
@@ -68,6 +70,12 @@ bool RouterHost::run_due_slice() {
   }
   begin_slice();
   finish_slice();
+  // On a saturated machine the repairs outlast their window, and the turns must stay equal.
+  if (is_repairing_) {
+    yielding_end_ = now + kMaxLateRepairTime;
+  } else if (is_late_ && now < yielding_end_) {
+    std::this_thread::yield();
+  }
   return true;
 }
 
@@ -166,6 +174,7 @@ void RouterHost::finish_slice() {
   read_deadline_ = output.read_deadline;
   batching_end_ = output.batching_end;
   is_repairing_ = output.is_repairing;
+  is_late_ = output.timeout_grace > Duration{};
   is_shedding_load_ = output.is_shedding_load;
   transport_.set_handshake_grace(output.timeout_grace);
   // Read before any frame leaves, so that no event of a neighbor precedes the event that caused it.

@@ -82,8 +82,10 @@ class RouterHost {
   TimePoint read_deadline_{};
   TimePoint slice_start_;
   TimePoint batching_end_;
+  TimePoint yielding_end_;
   bool is_shedding_load_ = false;
   bool is_repairing_ = false;
+  bool is_late_ = false;
   std::uint64_t slice_count_ = 0;
   std::uint64_t last_request_number_ = 0;
   std::deque<std::pair<RequestId, Command>> commands_;
