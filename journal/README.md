@@ -40,6 +40,7 @@ Each entry records a design decision: the problem, the options with their number
 | [spread-retries](spread-retries.md) | How do setups that race for the last bandwidth stop colliding? |
 | [plans-in-a-shortage](plans-in-a-shortage.md) | Which tunnels does a plan leave down, and why does planning cost so much in a full network? |
 | [small-tunnels-first](small-tunnels-first.md) | Which tunnels get the short bypasses when those cannot hold all? |
+| [full-links](full-links.md) | What do the slowest tunnels and requests wait for when links are full, and what is the limit? |
 | [topology-poll](topology-poll.md) | How does a refusal prove cheaply that no link is missing from the database? |
 | [standby-paths](standby-paths.md) | How does a protected tunnel find, keep and switch to its second path? |
 | [congestion](congestion.md) | Which tunnels leave a congested link? |

@@ -36,6 +36,8 @@ The rule of a quarter gains nothing, probably because a real plan grows in updat
 **The order is unchanged**, so a site's loss on `-tight` still misses the guard on bandwidth. `kShortagePercent = 100` in `placement.cc` selects the largest first. It meets the guard, and triples the p99 by count.
 A plan that chooses its tunnels with the smallest first, and then packs those with the largest first, could have both. It would place a priority three times.
 
+The order was [replaced](small-tunnels-first.md) later, and [full-links.md](full-links.md) has the limit of a shortage.
+
 ## The cost
 
 | Change | `-tight`: expansions from nothing; after the 5%, in thousands | Hops of a bypass; stretch |
