@@ -10,8 +10,11 @@ namespace {
 // Routers whose views differ could pass a repair back and forth.
 constexpr std::uint32_t kMaxSearchCount = 16;
 // A search after a failed link counts as this many. A bypass that keeps meeting such links circles a lost
-// region, in which its head-end may lie.
-constexpr std::uint32_t kFailedLinkSearchCount = 4;
+// region, in which its head-end may lie. So does the search of a router that batches, if its route has over
+// kMaxBatchedHopCount links: evidence may not cross that many late routers in time, and the head-end finds a
+// shorter route. See journal/region-loss.md.
+constexpr std::uint32_t kCostlySearchCount = 4;
+constexpr std::size_t kMaxBatchedHopCount = 16;
 constexpr WorkUnits kSearchedRepairUnits = 4;
 // The searches may spend the budget of this many slices, about 3 ms. Each further slice would wait for a
 // core, and send its own frames over every link of the bypasses.
@@ -117,8 +120,10 @@ void BypassRouter::route_hop(Hop& hop, LinkId blocking_link) {
   ted_.assume_reserved(bypass->edges, message.bandwidth_mbps);
   ++(detached.cause == DetachCause::kBypassBlocked ? rerouted_count_ : searched_count_);
   const EdgeIndex blocking_edge = ted_.get_graph().find_edge(ted_.get_own_node(), blocking_link);
-  context.search_count +=
-      blocking_edge != kNoEdge && ted_.has_failed(blocking_edge) ? kFailedLinkSearchCount : 1;
+  const bool is_costly =
+      (blocking_edge != kNoEdge && ted_.has_failed(blocking_edge)) ||
+      (context_.overload.is_batching() && bypass->apply(path->edges).size() > kMaxBatchedHopCount);
+  context.search_count += is_costly ? kCostlySearchCount : 1;
   Route route(context.old_route.begin(), context.old_route.begin() + bypass->branch_index);
   std::ranges::copy(ted_.make_route(bypass->edges), std::back_inserter(route));
   start_repair(hop, {.route = std::move(route), .context = std::move(context)},

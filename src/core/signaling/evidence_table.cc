@@ -18,6 +18,9 @@ constexpr milliseconds kMinRetryInterval{20};
 // From the highest limit of a head-end until the expiry.
 constexpr Duration kEvidenceSlack = kMaxEvidenceAge - kTargetEvidenceAge;
 
+// With kMaxWakeupDelay, it covers the longest wait for a core during repairs. See journal/region-loss.md.
+constexpr milliseconds kSuspectExpiryLead{400};
+
 // A list that takes several keepalives is complete within half of the time that the path has.
 constexpr Duration kMaxListingTime = kPathAgeBudget / 2;
 // From the first lost datagram until its ages are repeated on the stream.
@@ -49,6 +52,7 @@ void EvidenceTable::confirm_hop(Label label, LinkId out_link, Label out_label, s
     old_route_evidence_.try_emplace(label, old_entry.confirmed_at);
     entries_[label].list_index = old_entry.list_index;
     entries_[label].is_expired = old_entry.is_expired;
+    entries_[label].is_suspect = old_entry.is_suspect;
   }
 }
 
@@ -126,8 +130,19 @@ bool EvidenceTable::start_watching(Label label, TimePoint now) {
   add_to_list(watched_labels_, label);
   const TimePoint expiry = entries_[label].confirmed_at + kMaxEvidenceAge;
   entries_[label].is_expired = expiry <= now;
+  entries_[label].is_suspect = false;
   change_time_ = std::min(change_time_, expiry);
   return expiry > now;
+}
+
+void EvidenceTable::set_suspect(Label label, bool is_suspect) {
+  entries_[label].is_suspect = is_suspect;
+  change_time_ = std::min(change_time_, get_expiry(label));
+}
+
+TimePoint EvidenceTable::get_expiry(Label label) const {
+  return get_evidence_time(label) +
+         (kMaxEvidenceAge - (entries_[label].is_suspect ? kSuspectExpiryLead : Duration{}));
 }
 
 AgeLimit EvidenceTable::get_limit(Label label) const {
@@ -312,8 +327,9 @@ std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
   change_time_ = kNever;
   for (const Label label : watched_labels_) {
     Entry& entry = entries_[label];
-    const TimePoint expiry = get_evidence_time(label) + kMaxEvidenceAge;
-    if (std::exchange(entry.is_expired, expiry <= now) != (expiry <= now)) {
+    const TimePoint expiry = get_expiry(label);
+    if (entry.is_expired != (expiry <= now)) {
+      entry.is_expired = expiry <= now;
       changes.push_back({label, expiry > now});
     }
     if (expiry > now) {
@@ -330,8 +346,8 @@ void EvidenceTable::update_change_time(TimePoint next_tick) {
   }
   change_time_ = kNever;
   for (const Label label : watched_labels_) {
-    if (const Entry& entry = entries_[label]; !entry.is_expired) {
-      change_time_ = std::min(change_time_, entry.confirmed_at + kMaxEvidenceAge);
+    if (!entries_[label].is_expired) {
+      change_time_ = std::min(change_time_, get_expiry(label));
     }
   }
 }

@@ -52,6 +52,8 @@ class EvidenceTable {
   std::uint32_t start_listing(Label label, LinkId in_link, TimePoint now);
   // This router is the head-end of the hop, and reports it. Returns whether it is confirmed at `now`.
   bool start_watching(Label label, TimePoint now);
+  // The evidence of a watched hop expires earlier while it is suspect, which start_watching ends.
+  void set_suspect(Label label, bool is_suspect);
   // Whether any established hop is listed or watched.
   [[nodiscard]] bool has_entries() const { return listed_count_ > 0; }
   [[nodiscard]] bool has_evidence_since(Label label, TimePoint time) const {
@@ -111,7 +113,8 @@ class EvidenceTable {
     std::uint32_t list_index = kNotListed;         // In LinkEntries::labels, or in watched_labels_.
     std::uint16_t age_limit_ms = 0;
     std::uint8_t hop_allowance_ms = 0;
-    bool is_expired = false;  // For a watched hop, as last reported.
+    bool is_expired : 1 = false;  // For a watched hop, as last reported.
+    bool is_suspect : 1 = false;
   };
 
   struct LinkEntries {
@@ -133,6 +136,8 @@ class EvidenceTable {
   };
 
   void set_entry(Label label, TimePoint confirmed_at, const AgeLimit& limit);
+  // Of a watched hop.
+  [[nodiscard]] TimePoint get_expiry(Label label) const;
   void add_to_list(std::vector<Label>& labels, Label label);
   // Returns the age of `entry` for a frame that leaves on `link` at `now`, and schedules its next one.
   std::uint32_t take_age_ms(Entry& entry, LinkEntries& link, TimePoint now) const;

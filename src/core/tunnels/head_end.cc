@@ -409,6 +409,7 @@ void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
         const TimePoint deadline = context_.now.monotonic + settings_.timers.keepalive_interval +
                                    kMaxWakeupDelay + 2 * ted_.measure_path(lsp.edges).delay;
         lifecycle_.await_repair(tunnel, *edge, deadline);
+        update_suspicion(tunnel);
         repair_deadlines_.emplace(deadline, id);
       }
     });
@@ -439,11 +440,23 @@ void HeadEnd::expire_repairs() {
     }
     const TimePoint last_deadline = tunnel->state.find_repair()->deadline + kMaxEvidenceAge;
     if ((tunnel->is_up() || has_recent_repair()) && now < last_deadline) {
+      update_suspicion(*tunnel);
       repair_deadlines_.emplace(last_deadline, tunnel->id);
     } else if (tunnel->is_up() && std::ranges::all_of(tunnel->active->edges, is_usable)) {
       lifecycle_.cancel_repair(*tunnel);  // The evidence is newer than the record.
+      update_suspicion(*tunnel);
     } else {
       fail_repair(*tunnel);
+    }
+  }
+}
+
+// A late router may wait for a core beyond P3's deadline, so it reports a broken path sooner.
+void HeadEnd::update_suspicion(const Tunnel& tunnel) {
+  const bool awaits_repair = tunnel.state.find_repair() != nullptr;
+  if (!awaits_repair || context_.overload.get_timeout_grace() > Duration{}) {
+    if (const Hop* hop = signaling_.get_hops().find(tunnel.active->id)) {
+      signaling_.get_evidence().set_suspect(hop->in_label, awaits_repair);
     }
   }
 }

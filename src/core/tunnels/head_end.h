@@ -89,6 +89,7 @@ class HeadEnd {
   [[nodiscard]] LspLoss make_link_loss(EdgeIndex edge) const;
   void expire_repairs();
   void fail_repairs_of_removed_edges();
+  void update_suspicion(const Tunnel& tunnel);
   void fail_repair(Tunnel& tunnel);
   [[nodiscard]] bool has_recent_repair() const { return context_.now.monotonic < recent_repair_expiry_; }
 

@@ -42,6 +42,28 @@ class RegionLoss : public Scenario {
     });
   }
 
+  void edit_frames(const std::function<void(wire::Frame&)>& edit) {
+    get_network().set_output_hook([edit](const std::string& /*router*/, Output& output) {
+      for (LinkFrame& link_frame : output.link_frames) {
+        if (wire::Frame frame; frame.ParseFromString(link_frame.bytes)) {
+          edit(frame);
+          link_frame.bytes = frame.SerializeAsString();
+        }
+      }
+    });
+  }
+
+  // Lets `routers` wait about 10 ms for each slice.
+  void run_with_late_routers(Duration duration, const std::vector<std::string>& routers) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 21ms) {
+      std::ranges::for_each(routers, [this](const auto& router) { apply_action(PauseRouterAction{router}); });
+      run_for(20ms);
+      std::ranges::for_each(routers,
+                            [this](const auto& router) { apply_action(ResumeRouterAction{router}); });
+      run_for(1ms);
+    }
+  }
+
   int query_count = 0;
 };
 
@@ -95,6 +117,67 @@ TEST_F(RegionLoss, ChurnRarelyRetriesATunnelThatHasLongBeenDown) {
   ASSERT_EQ(get_outcome(delete_tunnel("a/full")), "ok");
   run_for(Timers{}.bandwidth_pacing_interval + 50ms);
   EXPECT_THAT(get_path("a/down"), testing::ElementsAre("ab", "bd"));
+}
+
+// The PathErr of b is lost, as if it waited behind the repairs of saturated routers.
+TEST_F(RegionLoss, LateHeadEndReportsABrokenPathLongBeforeTheDeadline) {
+  for (Duration phase{}; phase < Timers{}.keepalive_interval; phase += 40ms) {
+    start_network({{"ab"}, {"bc"}});
+    add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 10});
+    edit_frames([](wire::Frame& frame) {
+      if (frame.has_signaling()) {
+        frame.mutable_signaling()->clear_path_errors();
+      }
+    });
+    run_for(1s + phase);
+    cut_link("bc", CutMode::kSilent);
+
+    run_with_late_routers(1550ms, {"a"});
+
+    EXPECT_EQ(get_events("a/t").back().state, TunnelState::kDown) << phase.count();
+    TearDown();
+  }
+}
+
+// The tunnel takes the line from a to r, whose last link qr fails. Each router of the line r-s-...-z has a
+// link from q, and all but the last are full although no record says so.
+TEST_F(RegionLoss, LateRoutersLeaveALongRepairToTheHeadEnd) {
+  for (const bool is_late : {false, true}) {
+    std::vector<ScenarioLink> links;
+    std::vector<std::string> bypass_routers;
+    for (char router = 'a'; router < 'z'; ++router) {
+      const std::string next(1, static_cast<char>(router + 1));
+      links.push_back({router + next});
+      if (router >= 'r') {
+        links.push_back({"q" + next});
+        bypass_routers.push_back(next);
+      }
+    }
+    start_network(links);
+    add_tunnel("a/t", {.tail_end = "r", .bandwidth_mbps = 600});
+    wait_for_convergence();
+    edit_frames([](wire::Frame& frame) {
+      if (frame.flooding().has_bandwidth()) {
+        frame.mutable_flooding()->clear_bandwidth();
+      }
+    });
+    for (const std::string& router : std::span(bypass_routers).first(bypass_routers.size() - 1)) {
+      add_tunnel("q/" + router, {.tail_end = router, .bandwidth_mbps = 600});
+    }
+    run_with_late_routers(3s, is_late ? bypass_routers : std::vector<std::string>());
+
+    cut_link("qr");
+    run_for(1s);
+
+    std::uint64_t reroute_count = 0;
+    for (const std::string& router : bypass_routers) {
+      reroute_count += get_status(router).counters.at("repairs_rerouted");
+    }
+    EXPECT_EQ(reroute_count, is_late ? 4 : 7);
+    EXPECT_THAT(get_path("a/t"), testing::Contains("qz"));
+    edit_frames([](wire::Frame& /*frame*/) {});
+    TearDown();
+  }
 }
 
 }  // namespace
