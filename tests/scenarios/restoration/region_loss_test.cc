@@ -80,8 +80,8 @@ TEST_F(RegionLoss, RequestsForALostTailEndQueryNoRouter) {
         submit_put(get_leaf(kBorderCount + index) + "/t", {.tail_end = "z", .bandwidth_mbps = 10});
   }
   for (const char* router : {"w", "x", "y"}) {
-    run_for(600ms);
     apply_action(PauseRouterAction{router});
+    run_for(600ms);
   }
 
   for (const PendingReply& reply : replies) {
