@@ -2,6 +2,7 @@
 and the forwarding table."""
 import collections
 import itertools
+import math
 
 from promise_record import DETECTION_DEADLINE_S, MAX_RESTART_S, OWN_PREFIX, REJECTIONS
 
@@ -130,34 +131,59 @@ class FeatureRules:
                 yield f"{router} has the entry {self.final_tables[router][key]}, which no path uses"
 
     def check_forwarding_streams(self):
-        """A mirror of the events equals the table, and no released label returns within its quarantine."""
+        """A mirror of the events equals the table."""
         for router, documents in self.record.forwarding_documents.items():
-            mirror, version, boot_id, releases = {}, 0, None, {}
-            for document in documents:
-                if document["boot_id"] != boot_id:
-                    boot_id, version = document["boot_id"], 0
-                if "entries" in document:
-                    mirror = {get_entry_key(entry): entry for entry in document["entries"]}
-                    version = document["version"]
-                for event in document.get("events", ()):
-                    if event["version"] <= version:
-                        continue
-                    self.figures["forwarding_events"] += 1
-                    entry, time = event["entry"], event["time_unix_us"] / 1e6
-                    key = get_entry_key(entry)
-                    if event["removed"]:
-                        mirror.pop(key, None)
-                        releases[boot_id, entry["in_label"]] = time, get_owner(entry)
-                        continue
-                    mirror[key] = entry
-                    released, owner = releases.get((boot_id, entry["in_label"]), (0, None))
-                    is_reassigned = entry["in_label"] and owner not in (None, get_owner(entry))
-                    if is_reassigned and time - released < LABEL_QUARANTINE_S:
-                        yield f"{router} assigned {entry} {time - released:.3f} s after {owner} released it"
-            if mirror != self.final_tables.get(router, mirror):
-                table = self.final_tables[router]
-                keys = [key for key in mirror.keys() | table.keys() if mirror.get(key) != table.get(key)]
+            mirror = {}
+            for _, _, key, entry in list_table_changes(documents):
+                self.figures["forwarding_changes"] += 1
+                mirror[key] = entry
+            table = self.final_tables.get(router, mirror)
+            if keys := [key for key in mirror.keys() | table.keys() if mirror.get(key) != table.get(key)]:
                 yield f"{router}: the mirror differs from the table in {len(keys)} entries, such as {keys[0]}"
+
+    def check_label_quarantine(self):
+        """No other tunnel gets a label within its quarantine, even after a crash with an intact disk."""
+        for router, documents in self.record.forwarding_documents.items():
+            has_lost_disk = any(outage.end.event.get("disk", "kept") != "kept"
+                                for outage in self.timeline.router_outages[router])
+            owners, releases = {}, {}
+            for (earliest, latest), boot_id, key, entry in list_table_changes(documents):
+                if isinstance(key, str) or (entry and owners.get(key) == (boot_id, get_owner(entry))):
+                    continue
+                if key in owners:
+                    releases[key] = earliest, *owners.pop(key)
+                if not entry:
+                    continue
+                owners[key] = boot_id, get_owner(entry)
+                released, old_boot_id, old_owner = releases.get(key, (0, boot_id, get_owner(entry)))
+                if old_owner != get_owner(entry) and (old_boot_id == boot_id or not has_lost_disk):
+                    self.figures["reused_labels"] += 1
+                    if latest - released < LABEL_QUARANTINE_S:
+                        yield (f"{router} assigned {entry} at most {latest - released:.3f} s after "
+                               f"{old_owner} released it")
+
+
+def list_table_changes(documents):
+    """Yield the earliest and the latest time, the boot, the key, and the new entry or None.
+
+    The changes that a snapshot shows lie between the events around it.
+    """
+    keys, version, boot_id, time, undated = set(), 0, None, 0, []
+    for document in documents:
+        if document["boot_id"] != boot_id:
+            boot_id, version = document["boot_id"], 0
+        if "entries" in document:
+            entries = dict.fromkeys(keys) | {get_entry_key(entry): entry for entry in document["entries"]}
+            undated += [(boot_id, key, entry) for key, entry in entries.items()]
+            keys, version = {key for key, entry in entries.items() if entry}, document["version"]
+        for event in document.get("events", ()):
+            if event["version"] > version:
+                previous_time, time = time, event["time_unix_us"] / 1e6
+                yield from (((previous_time, time), *change) for change in undated)
+                undated, key = [], get_entry_key(event["entry"])
+                keys.add(key)
+                yield (time, time), boot_id, key, None if event["removed"] else event["entry"]
+    yield from (((time, math.inf), *change) for change in undated)
 
 
 def check_change_chain(changes, final_view):

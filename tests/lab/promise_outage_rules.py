@@ -13,10 +13,7 @@ from promise_record import DETECTION_DEADLINE_S
 
 MAX_HEAD_END_LEAD_S = 5  # The most by which an outage may start before its head-end stopped.
 MAX_SILENT_LEAD_S = 0.6  # A silent loss is dated at the link's last keepalive that was echoed.
-# An outage ends at the start of a slice of work, and the event has the time of its end. Between them, the
-# head-end may wait for a core. A figure counts the outages that need more than the usual time.
-MAX_SLICE_S = 0.2
-USUAL_SLICE_S = 0.015
+USUAL_SLICE_S = 0.015  # A figure counts the outages that end earlier before their event.
 MAX_ROUNDING_S = 0.001
 
 
@@ -134,7 +131,7 @@ class OutageRules:
             unknown = self.unknown_intervals[router] + self.list_unrecorded_service(router, name)
             for start, end, origin in self.list_certain_downtime(router, self.list_segments(router, name)):
                 usual_end, end = (max(start, min(end, self.record.last_change) - slice_s)
-                                  for slice_s in (USUAL_SLICE_S, MAX_SLICE_S))
+                                  for slice_s in (USUAL_SLICE_S, self.record.max_slice_s))
                 if find_uncovered_time(start, end, stored) is None:
                     self.figures["downtimes_with_an_outage"] += 1
                     self.figures["downtimes_with_a_long_last_slice"] += (

@@ -94,6 +94,9 @@ class Record:
     # The longest time from a fault's `latest` until it took effect. Armed faults strike at `earliest`.
     max_fault_delay_s: float = 0
     are_faults_armed: bool = True
+    # An outage ends at the start of a slice of work, and the event has the time of its end. Between them, the
+    # head-end may wait for a core.
+    max_slice_s: float = 0.2
 
     def select_replies(self, path):
         return [call for call in self.calls if call.path.partition("?")[0] == path and call.status == 200]

@@ -38,7 +38,8 @@ class PromiseCheck:
                  ("standby", features.check_standby_paths), ("standby", features.check_switchovers),
                  ("diversity", features.check_diversity), ("restart", features.check_restarts),
                  ("changes", features.check_changes), ("forwarding", features.check_forwarding_tables),
-                 ("forwarding", features.check_forwarding_streams), ("outages", outages.check_completeness),
+                 ("forwarding", features.check_forwarding_streams),
+                 ("forwarding", features.check_label_quarantine), ("outages", outages.check_completeness),
                  ("outages", outages.check_soundness), ("outages", outages.check_unknown_periods),
                  ("outages", outages.check_availability)]
         self.violations = [(promise, message) for promise, rule in rules for message in rule()]

@@ -85,9 +85,14 @@ def add_head_end_kill(record):
 
 def add_label_reuse(record):
     record.forwarding_documents["c"][1]["events"] += [
-        make_label_event(3, 11, True, make_entry(20, "c_b", 21, "old")),
-        make_label_event(4, 12, False, make_entry(20, "c_b", 22, "new")),
-        make_label_event(5, 13, True, make_entry(20, "c_b", 22, "new"))]
+        make_label_event(3, 11, True, make_entry(16, "c_b", 17)),
+        make_label_event(4, 12, False, make_entry(16, "c_b", 22, "new"))]
+
+
+def add_label_reuse_after_a_crash(record):
+    record.forwarding_documents["c"] += [
+        {"boot_id": "2", "version": 1, "entries": [make_entry(16, "c_b", 17, "new")]},
+        {"boot_id": "2", "events": [make_label_event(2, 40, True, make_entry(16, "c_b", 17, "new"))]}]
 
 
 def add_recorded_refusal(record):
@@ -124,6 +129,7 @@ INJECTED_ERRORS = {
         record, "/v1/forwarding", "b")["entries"].append(make_entry(30, "", 0, "deleted"))),
     "lost_forwarding_event": ("forwarding", "mirror", lambda record: record.forwarding_documents["c"].pop()),
     "label_reuse": ("forwarding", "released it", add_label_reuse),
+    "label_reuse_after_a_crash": ("forwarding", "released it", add_label_reuse_after_a_crash),
     "missing_outage": ("outages", "no outage at 20.000", lambda record: get_outages(record).clear()),
     "late_outage_start": ("outages", "no outage at 20.000", lambda record: get_outages(record)[0].update(
         start_unix_us=20_005_000)),
