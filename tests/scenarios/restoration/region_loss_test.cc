@@ -67,9 +67,9 @@ class RegionLoss : public Scenario {
   int query_count = 0;
 };
 
-// Each silent router fails the polls until its leases have expired, which takes over 1 s for all three.
+// Each silent router fails the polls until its leases have expired, which takes over 3 s for all five.
 TEST_F(RegionLoss, RequestsForALostTailEndQueryNoRouter) {
-  start_star({"w", "x", "y", "z"});
+  start_star({"u", "v", "w", "x", "y", "z"});
   apply_action(PauseRouterAction{"z"});
   run_for(1500ms);
   count_queries();
@@ -79,7 +79,7 @@ TEST_F(RegionLoss, RequestsForALostTailEndQueryNoRouter) {
     replies[index] =
         submit_put(get_leaf(kBorderCount + index) + "/t", {.tail_end = "z", .bandwidth_mbps = 10});
   }
-  for (const char* router : {"w", "x", "y"}) {
+  for (const char* router : {"u", "v", "w", "x", "y"}) {
     apply_action(PauseRouterAction{router});
     run_for(600ms);
   }
@@ -88,7 +88,7 @@ TEST_F(RegionLoss, RequestsForALostTailEndQueryNoRouter) {
     EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: unreachable");
   }
   EXPECT_EQ(query_count, 0);
-  for (const char* router : {"w", "x", "y", "z"}) {
+  for (const char* router : {"u", "v", "w", "x", "y", "z"}) {
     apply_action(ResumeRouterAction{router});
   }
 }
