@@ -59,11 +59,30 @@ follows the LSP, which is slightly longer than the shortest way. We attribute th
 The medians of the other tunnels are within the range without protection, except for the conduit's 38 against 37 and the site's 89 against 84. Two of their 15 values are far above it, which three runs cannot attribute.
 The whole run takes 15% more CPU time, for a tenth more LSPs on longer paths.
 
-Untried:
+Not tried:
 
 - A source-routed notice would cross as many routers, and so wait as often.
 - A head-end could switch on any failure that its database has heard of. That news travels with the repairs, behind the PathErr.
-- The routers beside a failure could hold their repairs for 2 or 3 ms, so that the notices find idle cores. Every other tunnel would pay for it.
+
+### Notices before repairs
+
+A router already sends its notices no later than its first repairs. To measure what more precedence could gain, the routers beside the cut held all their repairs. The busiest conduit with 349 switches, in the simulator with 32 cores, one run each:
+
+| Repairs start after, ms | Switch, less the least delay: p50; p99, ms | The other tunnels: p99, ms |
+| --- | --- | --- |
+| **The diagnosis** | 2.7; 10.3 | 24.7 |
+| 3 | 1.9; 9.5 | 25.9 |
+| 6 | 1.8; 7.7 | 29.7 |
+| 12, or 40 | 1.8; 6.1 | 34.3; 62.8 |
+
+Each millisecond that the switches gain costs the other tunnels 1.5 to 2.3 ms, and those are at their own target. So it was not adopted.
+
+**The limit is 6 ms** in that model: 2 to 3.6 for the longer way of the LSP, and the rest for the first slice beside the cut and one frame at each router. Real processes reach it for a link, whose repairs leave half of the cores idle.
+For the larger failures the [time budget](time-budget.md) has a typical repair's waits for a core: about 2 ms at each router for a conduit, 3 for a site, and 3 to 5 for a conduit in the burst.
+A notice that crosses 8 routers would then take 22, 30 and 30 to 46 ms over the delay, against the measured 25, 31 and 55. This is an estimate, since the notices themselves were not profiled.
+One real run with the repairs held for 40 ms still took 18 ms for the conduit and 25 for the site. It had 16 cores beside builds, so it neither confirms the estimate nor refutes it.
+
+**In the way:** the kernel chooses among 600 processes, and cannot know which one has a notice to read. No order of the work within a router changes that wait.
 
 **Requests.** In those runs a burst ended 1.6 to 1.9 s after its last request, against 0.3 to 0.5 s. A protected request without a pair waited for bandwidth records, as a diverse one does.
 It now asks the owners of the full links around the element that every path has, and a scenario's refusals take under 0.5 s. The burst has not been timed since.
