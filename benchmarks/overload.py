@@ -47,7 +47,9 @@ def main() -> None:
             print_result("overload", cores=report["cores"], violations=report["violation_count"],
                          lost_adjacencies=report["unexpected_adjacency_losses"], cpu_s=report["cpu_s"],
                          p99_ms=[round(cut["restore_ms"]["p99"]) for cut in report["cuts"]],
-                         first_violation=[violation["message"] for violation in report["violations"][:1]])
+                         alarms=report["alarms"])
+            for violation in report["violations"]:
+                print_result("violation", **violation)
             print_result("idle", cores=measure_idle_cores(directory / "lab"))
         finally:
             run_pomona(arguments, directory / "lab", "lab", "down")
