@@ -60,6 +60,8 @@ constexpr int kRenewalGracePerTimeoutGrace = 3;
 constexpr int kAgeLimitReductionPerLag = 100;
 // About the longest wait for a core at the start of a burst.
 constexpr Duration kMaxAgeLimitReduction = milliseconds(300);
+// The next burst or failure saturates such a machine again, sooner than lower limits could take effect.
+constexpr Duration kSustainedOverloadMemory = seconds(60);
 
 // Answers are handled as they arrive. So that they take no slice longer than a lease, a saturated router has
 // at most this time divided by its lag in unanswered moves: 120 at a lag of 100 ms. Its timers are far apart,
@@ -89,6 +91,9 @@ void OverloadPolicy::record_slice(TimePoint due_time, TimePoint now) {
     average_lag_ = std::min(average_lag_, kToleratedLag / 2);
     overload_time_ = peak_tick_lag_ = lost_tick_time_ = {};
     planning_time_ = TimePoint::min();
+  }
+  if (overload_time_ >= kSustainedOverloadTime) {
+    low_age_limits_end_ = now + kSustainedOverloadMemory;
   }
   if (average_lag_ > kToleratedBurstLag) {
     overload_time_ = std::max(overload_time_, kMaxBurstTime);
@@ -167,7 +172,9 @@ Duration OverloadPolicy::get_path_timeout(std::size_t hop_count, Duration round_
 }
 
 Duration OverloadPolicy::get_age_limit_reduction() const {
-  return std::min(kAgeLimitReductionPerLag * average_lag_, kMaxAgeLimitReduction);
+  return last_sample_time_ < low_age_limits_end_
+             ? kMaxAgeLimitReduction
+             : std::min(kAgeLimitReductionPerLag * average_lag_, kMaxAgeLimitReduction);
 }
 
 std::int64_t OverloadPolicy::get_move_window() const {

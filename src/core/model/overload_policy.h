@@ -87,6 +87,7 @@ class OverloadPolicy {
   TimePoint max_repair_window_end_;
   TimePoint batch_end_ = TimePoint::min();
   TimePoint planning_time_ = TimePoint::min();  // Planning pauses until then.
+  TimePoint low_age_limits_end_ = TimePoint::min();
 
   Duration average_lag_{};
   Duration last_lag_{};
