@@ -1,5 +1,5 @@
 # overload_collapses_network
-Status: open. The last run on 4 cores lost no adjacency, finished its audit, and had 13 violations. [overload.md](../overload.md#evidence-as-the-load) has it and the present policy. The text below describes earlier ones.
+Status: open. On 4 cores of a busy machine no run loses an adjacency, but working tunnels can read `unconfirmed` in a burst. [few-cores.md](../few-cores.md) has the last runs. The text below describes earlier ones.
 - **Found by:** a tester, a model.
 - **Symptom:** Of three runs of `pomona-600` on 4 cores, two lost adjacencies without a fault and ended with different databases. It begins in the initial load, with working tunnels that read `unconfirmed`.
 - **Cause:** Five things fed the overload.
@@ -172,5 +172,4 @@ At the other, the head-end was late enough for six neighbors' leases to expire, 
 | 8 | 0, 5, 58 | 0, 0, 0 | 484, 487, 462 | 508, 526, 522 |
 | 4 | 9, 0, 26 | 0, 0, 0 | 405, 415, 421 | 356, 355, 388 |
 
-**That is worse than the baseline, and it is not traced.** Only each run's first violation was printed: `replica_unresponsive` in eight of the nine runs that had one, both of the baseline's among them.
-The lab with the most cores had the most, which suggests stalls of the shared disk, perhaps from the outage records that the baseline does not write. Repeat it with one lab at a time, and list all violations.
+Only each run's first violation was printed: `replica_unresponsive` in eight of the nine runs that had one, both of the baseline's among them. [few-cores.md](../few-cores.md#the-disk) traces it to the shared disk.
