@@ -94,3 +94,17 @@ The cores vary by a tenth, and include the queries for the counters.
 
 So the lower limits of a late router cost 14% instead of 29%, and an idle network gains nothing. I had expected advanced ticks to cost more than they save; they do not.
 An interval of 50 ms for all evidence failed `RepairEvidence.StaysFreshAfterALongBypass`: evidence that is past its unreduced limit must gain time at each hop, so it keeps 20 ms.
+
+## What an idle network still costs
+
+`183e14ba` at `-O2` without a profile takes 0.84 to 0.99 cores, against the target of 0.6 and the roofline of 0.4. Each second has about 5,000 wake-ups and 29,000 datagrams instead of 3,000 and 24,000,
+because long paths need early keepalives. That raises the roofline to 0.57, before the protocol does any work. A profile of 5 s on 4 cores:
+
+| Part | Share | Largest items |
+| --- | --- | --- |
+| The kernel | 25% | `sendmmsg` 11%, `recvmmsg` 6%, `epoll_pwait2` 3%, the heartbeat's sync 2% |
+| `pomonad` | 48% | The ages 10%. No other function has over 1.1% |
+| OpenSSL | 14% | |
+| libc | 11% | The allocator 7% |
+
+The profile is flat, and each wake-up starts on cold caches. No single change gains more than a tenth, so none was built. The target needs fewer wake-ups, which only a longer interval or shorter paths give.

@@ -65,3 +65,31 @@ No run with the default timers had as much steal time, so the two are not compar
 
 **So the defaults stay.** A false loss has no exception, and the second run had them. Shorter defaults would also double the keepalives, which a saturated machine lacks the CPU time for, and end an adjacency
 behind any sudden queue of 140 ms. Links through a TCP proxy get no notice. A default that follows the round trip would have to exclude all these cases, and was not built.
+
+## The trade-off, and the limit
+
+At `183e14ba`, one run each beside builds. The first three columns are the initial load and one silent cut of 3,200 tunnels on 16 cores, and the last the whole of `pomona-600` on 4.
+
+```sh
+benchmarks/overload.py WORKLOAD --set timers.keepalive_interval_ms=100 --set timers.hold_time_ms=240
+```
+
+| Timers, ms | The silent cut's p99, ms | Idle cores | False losses | On 4 cores |
+| --- | --- | --- | --- | --- |
+| **200 and 800** | 812 | 0.84 | 0 | No false loss. The silent cut takes 1.6 s or more |
+| 200 and 500 | 563 | 0.88 | 0 | No false loss and no violation; 1.4 s |
+| 100 and 240 | 262 | 1.36 | 0 | No false loss, and one write got 503; over 2 s |
+| 20 and 60 | 232 | 4.74 | 0 | Not run |
+
+**The limit.** A silent cut is restored at best after the hold time and a repair of about 25 ms. The hold time must cover an interval and the longest delay that a working link may add at once.
+The fault exploration tolerates a sudden queue of 250 ms, so no default can be under 250 + 25 ms and an interval. The target of 300 ms would leave an interval of 25 ms, which costs about 4 cores.
+With the 1.2 cores of the target, the interval is about 120 ms and the limit 400 ms. So 100 and 240 meet the time only by giving up that tolerance, and miss the cores.
+
+With 20 and 60, the limit is 85 ms, and the keepalives cost 3.9 more cores against a target of 2.5: 30,000 wake-ups and 240,000 datagrams a second. The other 150 ms are probably the grace of 16 times the lag,
+which a lag of 11 ms explains on these busy cores. That was not traced, and no idle machine was measured.
+
+**The defaults stay.** 200 and 500 cost nothing, and would pass the queue by 50 ms. But they halve the pause of a process or a virtual core that an adjacency survives, from 600 to 300 ms, and these machines had such pauses.
+They also allow only 50 ms of link delay, so the default would have to follow each link's round trip. Two clean runs do not show that they never lose an adjacency, and they still miss the target.
+
+Not built: a suspicion that moves the tunnels while the adjacency stays. Segment repair needs a lost link, so these would be moves by the head-ends, and a drain of such a conduit takes 400 to 560 ms.
+After a suspicion at 250 ms, that is no sooner than 200 and 500.
