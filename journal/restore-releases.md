@@ -28,3 +28,20 @@ the whole attempt is undone. So no tunnel goes down for a path that is cut, or t
 - A swap waits 2 s between release and setup, because a head-end checks a suggested path against its TED, and would otherwise search and take a third tunnel's path.
 
 With the second rule, 96 of 96 such restores brought every tunnel up that was up in the backup. Without any release, 23 of the first 24 left one down. They ran as real processes, 12 labs at a time on 4 cores.
+
+## Returning every tunnel, for an upgrade
+
+The upgrade from 0.2.1 restarts every router, and should return each tunnel to its path. Hosts that restart apart do not: old routers see a partition, reroute and save the new paths,
+and new routers wait only 3 s for a last path. With four hosts 2 s apart, 367 to 575 of `pomona-60`'s 4,000 tunnels and 12,269 of `pomona-600-tight`'s 40,000 had other paths.
+
+| Option | Result |
+| --- | --- |
+| A starting head-end waits longer for its last paths | Rejected. It misses the old routers' reroutes, and after a power failure one dead host would keep tunnels down beyond P2's deadline |
+| A rerouted tunnel returns once its last path is up again | Not built. 0.2.1 has overwritten that path, and tunnels that hold each other's paths cannot return make-before-break |
+| Start on empty disks, and apply a backup | It works without new code, but discards the revisions, and every tunnel is down until the command ends |
+| `apply BACKUP` as it was | It brings the down tunnels back, and leaves the others on their new paths |
+| **`apply BACKUP --return-to-paths`** | Chosen. The backup is the only record of the old paths, and the release plan already handles swaps |
+
+The option gives the plan every tunnel that is off its path. Those first move make-before-break, and only the rest is held down for a swap.
+In the first version, a tunnel had to be on its path at the end. One run took 49 s and ended with one tunnel elsewhere. The likely cause: a swapped tunnel is reoptimized within 3 s, so the command kept returning it.
+Now a tunnel counts as returned once a read has shown it on its path.

@@ -1,5 +1,5 @@
 # staggered_restart_leaves_tunnel_down_in_full_network
-Status: open; `apply` of a backup from before the restart brings the tunnels back
+Status: open; `apply BACKUP --return-to-paths` brings the tunnels back, and is a step of the upgrade
 - **Found by:** a tester (a model), in the upgrade from 0.2.1. [upgrade_leaves_tunnel_down_in_full_network](upgrade_leaves_tunnel_down_in_full_network.md) has those figures.
 - **Trigger:** all routers of a nearly full network stop, and one head-end starts 6 s after the others. No old release is needed.
 - **Symptom:** the late head-end's tunnel stays down for lack of bandwidth: in 3 of 3 runs of the script, and in 0 of 3 without the gap.

@@ -1,5 +1,5 @@
 # upgrade_leaves_tunnel_down_in_full_network
-Status: open for the plain restart from 0.1.0, which stored no paths, and for a staggered restart from 0.2.1; the manual has a way that keeps them
+Status: open for the plain restart from 0.1.0, which stored no paths; the manual's steps keep them. Fixed for the upgrade from 0.2.1
 - **Found by:** a tester (a model), on `85f90f3`.
 - **Trigger:** under 0.1.0, two tunnels of 5G fill a short path of 10G, and one of 6G uses a long path of 6G. Restart all routers with the new program and unchanged files. Needs OLD_POMONA.
 - **Symptom:** one 5G tunnel stays down for lack of bandwidth, and the gate of step 4 fails.
@@ -13,6 +13,7 @@ Status: open for the plain restart from 0.1.0, which stored no paths, and for a 
     the `apply`, but not help the plain restart.
 - **From 0.2.1:** the saved paths suffice only if the hosts restart together. With 16 routers on 4 hosts and about 135 tunnels in a full network, gaps of 0 and 0.3 s between the hosts left
   no tunnel down in 4 runs, and gaps of 1 to 6 s left 1 to 7 down in 9 of 12. The old routers see a partition, reroute, and save those paths, so no change of the new release can prevent that.
-  `apply` of the backup from before the restart brought every tunnel up in all 6 runs that tried it, so the manual has that step.
+  So the upgrade ends with [`apply BACKUP --return-to-paths`](../restore-releases.md#returning-every-tunnel-for-an-upgrade), which returns every tunnel to its path.
+  Its test is `test_return_to_paths_moves_tunnels_that_block_nothing` in tests/lab/test_backups.py.
   New routers that start before their neighbors reroute too: [staggered_restart_leaves_tunnel_down_in_full_network](staggered_restart_leaves_tunnel_down_in_full_network.md) shows that without an old release, and has ideas for a fix.
 - **Test:** `tests/known_issues/scripts/upgrade_leaves_tunnel_down_in_full_network.py`, expected to fail.
