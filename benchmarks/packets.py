@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Send real packets through tunnels during resizes, a drain, restarts, cuts and random faults.
+"""Send real packets through tunnels during resizes, a drain, restarts, cuts, switchovers and random faults.
 
 Needs root and Open vSwitch. Prints one JSON object for each measurement. The exit status is 1 if a planned
 change loses a packet, or if any packet reaches a wrong tail-end.
@@ -92,20 +92,35 @@ class PacketBenchmark:
     def list_conduits(self) -> list[str]:
         return sorted({srlg for link in self.links for srlg in link["srlgs"]})
 
-    def measure_conduit_cut(self, conduit: str) -> int:
+    def select_conduit_tunnels(self, conduit: str) -> list[Json]:
         names = {link["name"] for link in self.links if conduit in link["srlgs"]}
-        tunnels = self.select_tunnels(lambda tunnel: not names.isdisjoint(tunnel["path"]))
-        _, misdelivered_count = self.ping_during(f"cut {conduit}", tunnels,
+        return self.select_tunnels(lambda tunnel: not names.isdisjoint(tunnel["path"]))
+
+    def measure_conduit_cut(self, conduit: str, tunnels: list[Json], name: str = "cut") -> int:
+        _, misdelivered_count = self.ping_during(f"{name} {conduit}", tunnels,
                                                  lambda: self.call_pomona("lab", "cut", "srlg", conduit))
         self.call_pomona("lab", "repair", "srlg", conduit)
         return misdelivered_count
 
-    def measure_cut(self) -> int:
-        """Cut the conduits that carry the most tunnels, one after another."""
+    def list_busiest_conduits(self) -> list[str]:
         srlgs = {link["name"]: link["srlgs"] for link in self.links}
         counts = collections.Counter(srlg for tunnel in self.call_pomona("tunnel", "list")["tunnels"]
                                      for srlg in {srlg for link in tunnel["path"] for srlg in srlgs[link]})
-        return sum(self.measure_conduit_cut(srlg) for srlg, _ in counts.most_common(self.arguments.cuts))
+        return [srlg for srlg, _ in counts.most_common(self.arguments.cuts)]
+
+    def measure_cut(self) -> int:
+        return sum(self.measure_conduit_cut(conduit, self.select_conduit_tunnels(conduit))
+                   for conduit in self.list_busiest_conduits())
+
+    def measure_standby(self) -> int:
+        """Protect tunnels of the busiest conduit, switch them twice on request, and then cut the conduit."""
+        conduit = self.list_busiest_conduits()[0]
+        tunnels = [tunnel for tunnel in self.select_conduit_tunnels(conduit) if subprocess.run(
+            [*self.command, "tunnel", "set", format_name(tunnel), "--protection", "standby"],
+            capture_output=True, check=False).returncode == 0]
+        harmed_count = sum(self.ping_during("switch", tunnels, lambda: [
+            self.call_pomona("tunnel", "switch", format_name(tunnel)) for tunnel in 2 * tunnels]))
+        return harmed_count + self.measure_conduit_cut(conduit, tunnels, "protected cut")
 
     def inject_fault(self) -> None:
         conduit = self.generator.choice(self.list_conduits())
@@ -128,7 +143,7 @@ class PacketBenchmark:
 
 
 def main() -> int:
-    measurements = ["resize", "drain", "restart", "cut", "faults"]
+    measurements = ["resize", "drain", "restart", "cut", "standby", "faults"]
     parser = argparse.ArgumentParser(description=__doc__)
     add_lab_arguments(parser)
     parser.add_argument("--measure", nargs="+", choices=measurements, default=measurements)

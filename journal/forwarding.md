@@ -103,5 +103,25 @@ and 50 faults misdelivered none of 1,321,002. **The gap still misses 50 ms there
 
 A scheduler group for each router, like that of each switch, gained nothing: 59 to 70 ms for the large conduits, against 54 to 70 ms. An idle machine with 32 cores is untried.
 
+### Who waits for a core
+
+That conclusion was wrong, because a second cause hid the gain. A capture at the hosts dated each cut's last and first packet, beside the routers' events: `pomona-60`, 20 pings, 16 cores of a machine that was compiling.
+The routers learned of a cut up to 69 ms after its packets had stopped, and within 8 and 30 ms in two cuts with only 3 pings. `lab cut` and the routers waited for cores behind the switches, which used 6 to 7 cores, and the routers 2.
+A real switch shares no core with its router, and signals a loss at once. Each row lists the longest gap of each cut, in ms, for different conduits of 250 to 1,300 tunnels.
+
+| `lab cut` | Routers | Switches | Gaps |
+| --- | --- | --- | --- |
+| Normal | One group of nice -15 | Groups of -15 | 43, 67, 72, 80, 80, 80, 84, 108, 110 |
+| `SCHED_FIFO` | The same | The same | 67, 81, 88, 96 |
+| `SCHED_FIFO` | `SCHED_RR` | The same | 22, 31, 37, 43 |
+| Normal | One group of -15 | Groups of 0 | 33, 42, 48 |
+| `SCHED_FIFO` | The same | Groups of 0 | 35, 47, 54 |
+| Normal | One group of -20 | Groups of 0 | 30, 33, 62 |
+| `SCHED_FIFO` | The same | Groups of 0 | 35, 36, 39 |
+| **`SCHED_FIFO`** | **A group of -20 each, and for each forwarder** | Groups of -15 | **30, 36, 39, 41, 45, 47** |
+
+Real-time routers are fastest, but a burst of requests would then starve the switches and the machine. Lighter switches would lose against every other lab. The chosen row lowers no weight.
+With it, the resizes, the drain, the restart and 40 switches to standby paths lost none of 397,881 packets. With real-time routers, the pinged tunnels were up after 15 to 21 ms, and the forwarders and switches took 8 to 18 ms more.
+
 The simulated switches catch a missing quarantine in 54 of 200 seeds (half have forwarders), equal ranges after a restart in 17, and an unpublished repair in only 1, because the tables are
 audited after convergence. A scenario therefore covers the last. The fuzzers of OpenFlow messages and of prefixes found nothing in 3.6 and 11 million inputs.

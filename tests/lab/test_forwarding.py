@@ -137,6 +137,31 @@ def test_a_cut_acts_on_the_veth_pair_and_the_traffic_returns(lab):
 
 
 @needs_switch
+def test_each_router_is_a_scheduler_group_like_its_switch(lab):
+    lab.run("lab", "kill", "r1")
+    lab.run("lab", "start", "r1")
+    process_ids = [router["pid"] for router in lab.read_inventory()["routers"]]
+    assert [os.getsid(process_id) for process_id in process_ids] == process_ids
+
+
+@needs_switch
+def test_packets_follow_a_switch_to_the_standby_path(lab):
+    lab.run("tunnel", "set", "r0/video", "--protection", "standby")
+
+    def switch_three_times():
+        for _ in range(3):
+            standby_path = wait_until(lambda: lab.fetch("r0", "tunnels/video")["standby_path"])
+            assert lab.run_json("tunnel", "switch", "r0/video")["path"] == standby_path
+    result = ping_during(lab, switch_three_times)
+    assert result["sent"] == result["received"] and result["misdelivered"] == 0
+
+    tunnel = lab.fetch("r0", "tunnels/video")
+    result = ping_during(lab, lambda: lab.run("lab", "cut", tunnel["path"][-1]))
+    assert result["longest_gap_ms"] < 2000 and result["misdelivered"] == 0
+    assert lab.fetch("r0", "tunnels/video")["path"] == tunnel["standby_path"]
+
+
+@needs_switch
 def test_a_new_tail_end_is_no_misdelivery(lab):
     result = ping_during(lab, lambda: lab.run("tunnel", "set", "r0/video", "--to", "r3"))
     assert "the tail-end has changed from r2 to r3" in result["error"]["message"]

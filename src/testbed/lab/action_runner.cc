@@ -257,14 +257,16 @@ void ActionRunner::apply_action(const WorkloadAction& action, ActionHandler hand
 
 void ActionRunner::apply_cut_or_repair(const WorkloadAction& action, ActionHandler handler) {
   faults_.apply_action(action);
+  std::shared_ptr<RealTimePriority> priority;  // Until every router has replied.
   if (lab_->settings.has_switches) {
+    priority = std::make_shared<RealTimePriority>();
     apply_cuts_to_switches(*lab_, faults_, find_fault_links(action, faults_.get_index()));
   }
   // Ends that seem unchanged get their state too, so repeating an action that failed halfway completes it.
   RouterChanges changes = collect_end_states(action, faults_);
   const auto times = std::make_shared<std::map<std::string, UnixTime>>();
-  const ActionHandler joined =
-      join_results(changes.size(), [this, times, handler = std::move(handler)](const Status& result) {
+  const ActionHandler joined = join_results(
+      changes.size(), [this, times, priority, handler = std::move(handler)](const Status& result) {
         applied_times_ = std::move(*times);
         handler(result);
         applied_times_.clear();

@@ -125,7 +125,8 @@ class SwitchLauncher {
   };
 
   void spawn_process(const std::filesystem::path& directory, const std::string& name,
-                     std::vector<std::string> arguments);
+                     std::vector<std::string> arguments,
+                     ProcessGrouping grouping = ProcessGrouping::kDataPlaneSession);
   // Throws if a process of `directory` has exited, on an interrupt, and after kSwitchStartTimeout.
   void wait_until(const std::filesystem::path& directory, const std::function<bool()>& is_done) const;
   void wait_for_namespace(const std::filesystem::path& directory) const;
@@ -150,12 +151,11 @@ SwitchLauncher::SwitchLauncher(const Lab& lab) : lab_(lab) {
   }
 }
 
-// A real switch does not wait for a core behind its router.
 void SwitchLauncher::spawn_process(const std::filesystem::path& directory, const std::string& name,
-                                   std::vector<std::string> arguments) {
+                                   std::vector<std::string> arguments, ProcessGrouping grouping) {
   RouterProcess::spawn_program(add_switch_environment(directory, std::move(arguments)),
                                processes_[directory].emplace_back(get_process_files(directory, name)),
-                               ProcessGrouping::kOwnSession);
+                               grouping);
 }
 
 void SwitchLauncher::wait_until(const std::filesystem::path& directory,
@@ -270,7 +270,7 @@ void SwitchLauncher::start_bridges() {
     for (const auto& [link, port] : entry.ports_by_link) {
       command.push_back(fmt::format("--port={}={}", link, port));
     }
-    spawn_process(entry.directory, "forwarder", std::move(command));
+    spawn_process(entry.directory, "forwarder", std::move(command), ProcessGrouping::kControlPlaneSession);
   }
 }
 
@@ -384,6 +384,17 @@ int find_interface_index(const FileDescriptor& socket, const std::string& name) 
     throw LabError(fmt::format("cannot find the interface {}: {}", name, format_system_error()));
   }
   return request.ifr_ifindex;
+}
+
+// Without CAP_SYS_NICE these calls fail, and a cut only takes longer.
+RealTimePriority::RealTimePriority() {
+  const sched_param parameters{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters);
+}
+
+RealTimePriority::~RealTimePriority() {
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_OTHER, &parameters);
 }
 
 // Setting a veth pair down takes the kernel milliseconds, and stalls both switches. See

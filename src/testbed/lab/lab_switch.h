@@ -34,6 +34,16 @@ FileDescriptor open_namespace_socket(const std::filesystem::path& directory, int
 
 int find_interface_index(const FileDescriptor& socket, const std::string& name);
 
+// While it exists, the creating thread runs before the switches. Routers then learn of a loss of signal as
+// their packets stop.
+class RealTimePriority {
+ public:
+  RealTimePriority();
+  ~RealTimePriority();
+  RealTimePriority(const RealTimePriority&) = delete;
+  RealTimePriority& operator=(const RealTimePriority&) = delete;
+};
+
 // Makes each end of `link_indices` drop what it sends if `faults` has a cut there, and otherwise pass it.
 void apply_cuts_to_switches(const Lab& lab, const FaultState& faults,
                             std::span<const std::size_t> link_indices);

@@ -73,7 +73,7 @@ void restart_routers(Lab& lab, const RouterConfigs& configs) {
     lab.settings.starting_routers = list_names(configs);
     save_lab(lab);
     stop_routers(lab.directory, lab.settings.starting_routers);
-    start_routers(lab.directory, configs);
+    start_routers(lab, configs);
     wait_until_started(lab.directory, std::exchange(lab.settings.starting_routers, {}));
     save_lab(lab);
   }

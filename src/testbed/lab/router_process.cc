@@ -65,17 +65,18 @@ bool holds_deleted_lock(pid_t id, const LabDirectory& directory) {
 }
 
 // Makes this process a scheduler group with a high weight, which needs CAP_SYS_NICE or a raised RLIMIT_NICE.
-void start_weighted_session() {
+void start_weighted_session(std::string_view nice_value = "-15") {
   setsid();
-  constexpr std::string_view kGroupNiceValue = "-15";
   std::ignore = write(FileDescriptor(open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC)).get(),
-                      kGroupNiceValue.data(), kGroupNiceValue.size());
+                      nice_value.data(), nice_value.size());
 }
 
 // Runs in the child of vfork, which shares the parent's memory, so it makes system calls only.
 [[noreturn]] void execute_daemon(const char* const* arguments, int null_device, int log,
                                  const char* lock_path, ProcessGrouping grouping) {
-  if (grouping == ProcessGrouping::kOwnSession) {
+  if (grouping == ProcessGrouping::kControlPlaneSession) {
+    start_weighted_session("-20");
+  } else if (grouping == ProcessGrouping::kDataPlaneSession) {
     start_weighted_session();
   } else {
     setpgid(0, 0);
@@ -95,7 +96,7 @@ void start_weighted_session() {
 
 // Runs in the child of fork, so its workers are processes. An ID stays 0 if its router was not started.
 [[noreturn]] void run_launcher(const std::filesystem::path& daemon, std::span<const RouterFiles> routers,
-                               std::span<pid_t> shared_ids) {
+                               ProcessGrouping grouping, std::span<pid_t> shared_ids) {
   start_weighted_session();  // All routers together would otherwise weigh as much as one busy process.
   for (std::size_t worker = 0; worker < std::min(kSpawnThreadCount, routers.size()); ++worker) {
     if (fork() != 0) {
@@ -103,7 +104,7 @@ void start_weighted_session() {
     }
     try {
       for (std::size_t index = worker; index < routers.size(); index += kSpawnThreadCount) {
-        shared_ids[index] = RouterProcess::spawn(daemon, routers[index]);
+        shared_ids[index] = RouterProcess::spawn(daemon, routers[index], grouping);
       }
     } catch (const std::exception&) {
       _exit(1);
@@ -181,8 +182,9 @@ std::vector<RouterProcess> RouterProcess::list_switch_processes(const LabDirecto
   });
 }
 
-pid_t RouterProcess::spawn(const std::filesystem::path& daemon, const RouterFiles& files) {
-  return spawn_program({daemon, "--config", files.config}, files, ProcessGrouping::kOwnGroup);
+pid_t RouterProcess::spawn(const std::filesystem::path& daemon, const RouterFiles& files,
+                           ProcessGrouping grouping) {
+  return spawn_program({daemon, "--config", files.config}, files, grouping);
 }
 
 pid_t RouterProcess::spawn_program(const std::vector<std::string>& arguments, const RouterFiles& files,
@@ -206,7 +208,8 @@ pid_t RouterProcess::spawn_program(const std::vector<std::string>& arguments, co
 }
 
 std::vector<pid_t> RouterProcess::spawn_session(const std::filesystem::path& daemon,
-                                                std::span<const RouterFiles> routers) {
+                                                std::span<const RouterFiles> routers,
+                                                ProcessGrouping grouping) {
   const std::size_t byte_count = routers.size() * sizeof(pid_t);
   void* memory = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   // The routers become children of this process when their launcher exits.
@@ -216,14 +219,14 @@ std::vector<pid_t> RouterProcess::spawn_session(const std::filesystem::path& dae
   }
   const std::span shared_ids(static_cast<pid_t*>(memory), routers.size());
   if (launcher == 0) {
-    run_launcher(daemon, routers, shared_ids);
+    run_launcher(daemon, routers, grouping, shared_ids);
   }
   TEMP_FAILURE_RETRY(waitpid(launcher, nullptr, 0));
   std::vector<pid_t> ids(shared_ids.begin(), shared_ids.end());
   munmap(memory, byte_count);
   // If the launcher failed, this reports the cause.
   for (std::size_t index = 0; index < ids.size(); ++index) {
-    ids[index] = ids[index] != 0 ? ids[index] : spawn(daemon, routers[index]);
+    ids[index] = ids[index] != 0 ? ids[index] : spawn(daemon, routers[index], grouping);
   }
   return ids;
 }

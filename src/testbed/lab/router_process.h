@@ -19,8 +19,17 @@ namespace pomona {
 // parallel.
 constexpr std::size_t kSpawnThreadCount = 8;
 
-// A session of its own gives a process the scheduler weight of all routers together.
-enum class ProcessGrouping : std::uint8_t { kOwnGroup, kOwnSession };
+// A real switch and its router share no core. A lab with switches approximates that with a session for each
+// process, which is a scheduler group (sched(7)). See journal/forwarding.md.
+enum class ProcessGrouping : std::uint8_t {
+  kOwnGroup,
+  kDataPlaneSession,
+  kControlPlaneSession,  // It has three times the weight, because it runs only briefly.
+};
+
+inline ProcessGrouping get_router_grouping(bool has_switches) {
+  return has_switches ? ProcessGrouping::kControlPlaneSession : ProcessGrouping::kOwnGroup;
+}
 
 class RouterProcess {
  public:
@@ -34,14 +43,14 @@ class RouterProcess {
   // Starts `daemon` in a process group of its own, and returns its ID once it holds the lock. No other thread
   // may call find() with `files` meanwhile: the child would inherit that descriptor, and unlock by closing
   // it.
-  static pid_t spawn(const std::filesystem::path& daemon, const RouterFiles& files);
+  static pid_t spawn(const std::filesystem::path& daemon, const RouterFiles& files, ProcessGrouping grouping);
   // The same for any program, whose path is the first of `arguments`.
   static pid_t spawn_program(const std::vector<std::string>& arguments, const RouterFiles& files,
                              ProcessGrouping grouping);
-  // The same for several routers, which share a new session. Linux may make that a scheduler group
-  // (sched(7)): they then yield the core to each other, and together cannot starve the caller.
+  // The same for several routers, which with kOwnGroup share a new session. Linux may make that a scheduler
+  // group: they then yield the core to each other, and together cannot starve the caller.
   static std::vector<pid_t> spawn_session(const std::filesystem::path& daemon,
-                                          std::span<const RouterFiles> routers);
+                                          std::span<const RouterFiles> routers, ProcessGrouping grouping);
 
   [[nodiscard]] pid_t get_id() const { return id_; }
   [[nodiscard]] bool is_paused() const;

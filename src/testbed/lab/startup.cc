@@ -155,7 +155,7 @@ void start_lab(Lab& lab, bool clears_data) {
       remove_all(lab.directory.get_router_files(router).directory);
     }
   }
-  start_routers(lab.directory, make_local_configs(lab), /*is_interruptible=*/true);
+  start_routers(lab, make_local_configs(lab), /*is_interruptible=*/true);
   lab.inventory = get_or_throw(read_inventory(lab.directory.get_inventory_file()));
 }
 
@@ -203,10 +203,11 @@ void wait_until_started(const LabDirectory& directory, std::vector<std::string> 
   }
 }
 
-void start_routers(const LabDirectory& directory, const RouterConfigs& configs, bool is_interruptible) {
+void start_routers(const Lab& lab, const RouterConfigs& configs, bool is_interruptible) {
   if (configs.empty()) {
     return;
   }
+  const LabDirectory& directory = lab.directory;
   const std::filesystem::path daemon = find_daemon_executable();
   for (const auto& [name, config] : configs) {
     require_free_ports(config);
@@ -221,7 +222,8 @@ void start_routers(const LabDirectory& directory, const RouterConfigs& configs, 
   for (const auto& [name, config] : configs) {
     routers.push_back(directory.get_router_files(name));
   }
-  const std::vector<pid_t> ids = RouterProcess::spawn_session(daemon, routers);
+  const std::vector<pid_t> ids =
+      RouterProcess::spawn_session(daemon, routers, get_router_grouping(lab.settings.has_switches));
   ProcessIds process_ids;
   for (auto id = ids.begin(); const auto& [name, config] : configs) {
     process_ids.emplace(name, *id++);

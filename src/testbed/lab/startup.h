@@ -27,8 +27,7 @@ void wait_until_started(const LabDirectory& directory, std::vector<std::string> 
 
 // Checks that the ports of `configs` are free, writes the files, and starts the processes. They apply
 // the files even if a reload has refused them.
-void start_routers(const LabDirectory& directory, const RouterConfigs& configs,
-                   bool is_interruptible = false);
+void start_routers(const Lab& lab, const RouterConfigs& configs, bool is_interruptible = false);
 
 // Waits until the local routers are ready, their links are up, and their databases are complete and equal.
 // A network that clients already write to has no equal bandwidth records, and may have faults. There it
