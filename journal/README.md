@@ -60,6 +60,7 @@ Each entry records a design decision: the problem, the options with their number
 | [repair-cost](repair-cost.md) | Where does the CPU time of a repair go, and why did the busiest routers wait longest? |
 | [scale](scale.md) | What changes on several machines, and with 6,000 routers? |
 | [growth](growth.md) | Where does the time go with 6,000 routers, and what breaks when a machine is lost? |
+| [region-loss](region-loss.md) | What keeps the survivors saturated after many routers are lost? |
 
 ## Saved requests and deployment
 

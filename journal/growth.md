@@ -119,6 +119,11 @@ Run 5, in the form of run 1. Run 4's burst, without a power loss, had a p99 of 1
 The last machines of the load and of the first cut had 28 to 47% of steal time, and each wave waits for them. Those of the burst again lay beside the lost machine.
 They now recovered 35 s after the loss, and fell to 13 to 26% at rest. The lost machine converged 16 s after its restart, against 28. The mean PSS was 20.7 MB.
 
+## After the changes for a lost region
+
+[The retries and queries that followed a loss](region-loss.md) grew with the network, and one machine cannot show what their removal gains at this size. So the question is the same, for the short paths only:
+**does a machine's loss at 6,000 routers still break a promise?** It takes one run, on 41 machines as before.
+
 ## Smaller networks on those machines
 
 Two runs of each, side by side, at 19 or 20 routers a core: `09ab8aa5` without the scheduler weight, and then `545be8e9`, which [the plot](../docs/performance.md#growth) shows. None lost an adjacency.

@@ -18,7 +18,7 @@ A refusal must prove that no link is up that the database lacks ([why](bugs/new_
 | **A tree from one coordinator, which the query carries** | 1,200 for each 100 ms, and about 14 for each head-end | Chosen. No router but the coordinator searches |
 
 The head-end compares the sum with that of its own database, so it need not trust the coordinator's view: a missing router or another link changes the sum.
-All routers must agree at once, so a flapping link anywhere fails every poll. That would turn a 409 into a 503, which is why the queries remain as the fallback.
+All routers must agree at once, so a flapping link anywhere fails every poll. That would turn a 409 into a 503, which is why the queries remain as the fallback, [for up to 128 routers](region-loss.md).
 
 ## Gain
 
