@@ -28,7 +28,7 @@ class Segment(NamedTuple):
 def find_uncovered_time(start, end, intervals):
     """Return the first time from `start` to `end` that is in none of the closed `intervals`, or None."""
     for interval_start, interval_end in sorted(intervals):
-        if interval_start <= start + MAX_ROUNDING_S and interval_end >= start:
+        if interval_start <= start + MAX_ROUNDING_S and interval_end >= min(start, end):
             if interval_end >= end:
                 return None
             start = interval_end
@@ -76,31 +76,37 @@ class OutageRules:
             return fault.earliest
         return fault.latest + self.record.max_fault_delay_s
 
-    def is_noticed(self, link, outage):
-        """A loss that ends before any router notices it is not recorded."""
-        start, end = self.get_strike_time(outage.start), outage.end.earliest
-        return end - start > DETECTION_DEADLINE_S or any(
-            start <= time <= end for time in self.record.adjacency_losses.get(link, ()))
+    def find_loss_time(self, link, outage):
+        """Return a time at which `link` had certainly failed, or infinity if no router noticed the fault."""
+        strike_time, end = self.get_strike_time(outage.start), outage.end.earliest
+        notice_times = [time for time in self.record.adjacency_losses.get(link, ())
+                        if outage.start.earliest <= time <= end]
+        is_noticed = notice_times or end - strike_time > DETECTION_DEADLINE_S
+        return min([strike_time, *notice_times]) if is_noticed else math.inf
 
     def list_certain_downtime(self, router, segments):
-        """A router publishes no event before its catch-up, so a kill counts only until its next start."""
+        """Yield the earliest and the latest start of each downtime, its end and its origin.
+
+        A router publishes no event before its catch-up, so a kill counts only until its next start.
+        """
         for index, segment in enumerate(segments):
             exists_around = 0 < index < len(segments) - 1 and "deleted" not in (
                 segments[index - 1].state, segments[index + 1].state)
             if segment.state == "down":
-                yield segment.start, segment.end, "its down event"
+                yield segment.start, segment.start, segment.end, "its down event"
             elif segment.state == "dead" and exists_around:
                 delay_s = 0 if self.record.are_faults_armed else self.record.max_fault_delay_s
                 end = min(kill.end.latest for kill in self.list_kills(router)
                           if kill.end.latest > segment.start)
                 if segment.start + delay_s < end:
-                    yield segment.start + delay_s, end, "its head-end's kill"
+                    yield segment.start, segment.start + delay_s, end, "its head-end's kill"
             for link in segment.path:
                 for outage in self.timeline.link_outages.get(link, ()):
-                    start = max(segment.start, self.get_strike_time(outage.start))
+                    start = max(segment.start, self.find_loss_time(link, outage))
                     end = min(segment.end, outage.end.earliest)
-                    if start < end and self.is_noticed(link, outage):
-                        yield start, end, f"{outage.start.event} on {link}"
+                    if start < end:
+                        earliest = max(segment.start, outage.start.earliest)
+                        yield earliest, start, end, f"{outage.start.event} on {link}"
 
     def list_possible_downtime(self, segments, lead_s):
         """A path counts as hit by a fault that strikes up to `lead_s` after the tunnel has left it."""
@@ -129,8 +135,9 @@ class OutageRules:
                 continue
             stored = list(map(get_interval, self.outages.get((router, name), ())))
             unknown = self.unknown_intervals[router] + self.list_unrecorded_service(router, name)
-            for start, end, origin in self.list_certain_downtime(router, self.list_segments(router, name)):
-                usual_end, end = (max(start, min(end, self.record.last_change) - slice_s)
+            segments = self.list_segments(router, name)
+            for earliest, start, end, origin in self.list_certain_downtime(router, segments):
+                usual_end, end = (max(earliest, min(end, self.record.last_change) - slice_s)
                                   for slice_s in (USUAL_SLICE_S, self.record.max_slice_s))
                 if find_uncovered_time(start, end, stored) is None:
                     self.figures["downtimes_with_an_outage"] += 1
