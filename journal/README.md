@@ -53,6 +53,7 @@ Each entry records a design decision: the problem, the options with their number
 | Entry | Question |
 | --- | --- |
 | [event-loop](event-loop.md) | How does the daemon wait, and emulate link delays? |
+| [cpu-time](cpu-time.md) | What do the compiler and the linker gain, and where does a whole run's CPU time go? |
 | [wakeups](wakeups.md) | What does a wake-up cost? |
 | [overload](overload.md) | How do adjacencies survive a lack of CPU time? |
 | [scheduler](scheduler.md) | Which modules run in a slice, and who reads the lag? |

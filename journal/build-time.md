@@ -29,7 +29,7 @@ CLI about 14 s, because each compiles CLI11, Asio and the JSON library again. Th
 | Option | Result | Decision |
 | --- | --- | --- |
 | Unity build of each tool and test target | 375 compilations become 227, and 2,482 s become 1,631 s. Two names collided | Used by `make` |
-| The same for the router's modules | Not measured. They take about 500 s, but their inlining would then depend on how they were built | Not used |
+| The same for the router's modules | Not measured. They take about 500 s, but their inlining would then depend on how they were built | Not used, until the [profile-guided build](cpu-time.md) |
 | `-O0` for unit tests | 42 s less to compile and 30 s more to run, because the linker takes their unoptimized copies of shared templates | Not used |
 | `-O1` or `-Og` for the CLI | 16 s become 13 s or 11 s for one file. The same templates serve the workload driver, whose speed is measured | Not used |
 | Precompiled headers | Not built. Parsing and instantiation are 40% of a file's time, and a unity build saves them too | |

@@ -109,4 +109,4 @@ The same conduit was cut every 6 s without churn, and the variant changed in all
 
 - Keepalives that wake nobody, through `SO_RCVLOWAT` and padded urgent frames. A tick takes four wake-ups today, and could
   take two. A keepalive that is read one tick late takes 200 ms from the stall that a lease survives.
-- Profile-guided optimization.
+- Profile-guided optimization, which [came later](cpu-time.md).

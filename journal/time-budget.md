@@ -71,8 +71,42 @@ After the [renewed window and the batches of repairs](repair-batches.md), and [s
 
 The site in the burst had no cliff in this run. No other column improved, and the conduits and `-tight` were slower; single runs on this host cannot tell that from noise.
 
+## Commits `96cb9b64` and `64bf27ea`, on 16 cores
+
+The second has the [profile-guided build](cpu-time.md). Compilers of the lowest priority shared these cores. They are half as many as above, so only the counts and the shares compare.
+
+| Times in ms | Conduit: before | After | Site, burst: before | After |
+| --- | --- | --- | --- | --- |
+| **p99; the limit** | **69; 25** | **74; 25** | **655; 25** | **124; 25** |
+| The typical tunnel (p50) | 42 | 41 | 197 | 79 |
+| CPU time until the p99, over 16 cores | 57 | 62 | Over 536 | 117 |
+| Writes to sockets until the p99 | 6,000 | 5,700 | | 18,700 |
+| Reserving: 50% of the routers have finished; 90%; the last | 54; 66; 72 | 56; 69; 73 | 475; 655; 806 | 107; 194; 610 |
+| Head-ends with all restored tunnels up: the same | 54; 67; 75 | 57; 71; 77 | 452; 625; 806 | 105; 121; 727 |
+| Computing; sending and receiving, % | 2.0; 0.6 | 2.1; 0.6 | 1.9; 0.5 | 2.0; 0.5 |
+| Any thread on disk, % | 0 | 0 | 0.1 | 0 |
+| Waiting for a core; for a message or a timer, % | 40; 57 | 39; 59 | 61; 37 | 48; 50 |
+| Busy cores | 13 | 14 | 14 | 15 |
+| Typical tunnel: reservations; its routers' waits for a core | 6; 29 | 5; 27 | 10; 160 | 11; 63 |
+| The slowest 5% before the p99: the same | 8; 46 | 8; 45 | 13; 460 | 12; 92 |
+| Own code and protobuf, % of the samples | 53 | 49 | 54 | 53 |
+
+Single runs on this machine cannot show a gain of 7%: the conduit took more CPU time afterwards. The site's first run outlasted the repair window, and had one violation, a tunnel that read `unconfirmed`. Its second did not, which the build alone cannot explain.
+
+## The rows that miss
+
+The p99 is from 32 quiet cores, before the profile-guided build; the counts and the last column are from single profiles on 16 busy ones, of which the site's and Kdl's have that build. The roofline is the larger of the link delay and the CPU time with [warm caches](repair-cost.md) on 32 cores: 23 µs a frame, 21 a wake-up, and an estimated 3 a message and 5 a tunnel.
+
+| p99 in ms | Measured | Target | Link delay | CPU time with warm caches | The rest |
+| --- | --- | --- | --- | --- | --- |
+| A quiet conduit | 30 | 25 | 25 | 11: 6,000 frames, 4,500 wake-ups, 34,000 messages | 0.91 CPU s, or 28 ms: the kernel 19%, TLS 12, protobuf 9, the allocator 9, libc 7, and own code 44, in which no class has over 2.6 |
+| A site; in the burst | 65; 82 | 100, then 50 | 25 | 31: 18,700 frames, 12,700 wake-ups, an estimated 90,000 messages | In the burst 1.87 CPU s, or 58 ms, in the same shares |
+| 200,000 tunnels | 177 | 100 | 25 | 53: 444,000 messages with the teardowns, and a conduit's frames | The repairs outlast the window of 140 ms. The first 600 ms take 8.2 CPU s, and 91 ms at the busiest router. The profile is as flat, except that the ages have 9% |
+| A link of Kdl | 101 | 77 | 39 | 23: 8,100 frames, 12,500 wake-ups, an estimated 90,000 messages | 1.28 CPU s, or 40 ms. The slowest tunnels make 41 reservations in series, the first after 38 ms; their routers run for 14 ms and wait 45 for cores |
+
 ## What stands in the way
 
-- **The cost of a frame.** A conduit still sends 5,500 frames and a site 14,400, at 140 to 210 µs of CPU time each, of which 23 are transport. The profile is as flat as before. Twice the limit needs a quarter less CPU time for a quiet site.
+- **The cost of a frame.** A conduit still sends 6,000 frames and a site 18,700, at 100 to 170 µs of CPU time each, of which 23 are transport. The compiler, the allocator and deferred work [have little more to give](cpu-time.md).
+- **The routers beside a failure** handle each of its tunnels on one thread. With 200,000 tunnels they wait five times as long as they run, since each gets only its share of a core.
 - **Full links.** On `-tight` the slow tunnels still make 26 to 33 reservations, where the typical one makes 11 or 12, and the last ones wait over a second.
 - **At 6,000 routers,** a machine's loss. [growth.md](growth.md) has the tables for that size.

@@ -71,4 +71,4 @@ reads each had under 1% of the samples. Not tried: a smaller padding, a faster d
 
 `SCHED_BATCH` was removed again, since it showed no gain here and may delay a router beside other programs. `e35b15e` still has it.
 
-Link-time optimization was removed too: two test programs did not link against its fat objects (multiple definitions). `7178426` still has it.
+Link-time optimization was removed too: two test programs did not link against its fat objects (multiple definitions). It [returned later](cpu-time.md), with a profile.
