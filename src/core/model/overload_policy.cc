@@ -60,8 +60,10 @@ constexpr int kRenewalGracePerTimeoutGrace = 3;
 constexpr int kAgeLimitReductionPerLag = 100;
 // About the longest wait for a core at the start of a burst.
 constexpr Duration kMaxAgeLimitReduction = milliseconds(300);
-// The next burst or failure saturates such a machine again, sooner than lower limits could take effect.
-constexpr Duration kSustainedOverloadMemory = seconds(60);
+// After an overload this long, the next burst or failure probably saturates the machine again, sooner than
+// lower limits could take effect. So they stay low.
+constexpr Duration kMinRecurringOverloadTime = seconds(3);
+constexpr Duration kLowAgeLimitTime = seconds(60);
 
 // Answers are handled as they arrive. So that they take no slice longer than a lease, a saturated router has
 // at most this time divided by its lag in unanswered moves: 120 at a lag of 100 ms. Its timers are far apart,
@@ -92,8 +94,8 @@ void OverloadPolicy::record_slice(TimePoint due_time, TimePoint now) {
     overload_time_ = peak_tick_lag_ = lost_tick_time_ = {};
     planning_time_ = TimePoint::min();
   }
-  if (overload_time_ >= kSustainedOverloadTime) {
-    low_age_limits_end_ = now + kSustainedOverloadMemory;
+  if (overload_time_ >= kMinRecurringOverloadTime) {
+    low_age_limits_end_ = now + kLowAgeLimitTime;
   }
   if (average_lag_ > kToleratedBurstLag) {
     overload_time_ = std::max(overload_time_, kMaxBurstTime);

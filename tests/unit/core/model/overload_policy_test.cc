@@ -139,12 +139,12 @@ TEST_F(OverloadPolicyTest, SlippingTicksLengthenLeasesUpToALimit) {
   EXPECT_EQ(policy.get_lease_grace().base, 0ms);
 }
 
-TEST_F(OverloadPolicyTest, AgeLimitsStayLowForAMinuteAfterASustainedOverload) {
-  run_with_lag(5s, 20ms);
+TEST_F(OverloadPolicyTest, AgeLimitsStayLowForAMinuteAfterALongOverload) {
+  run_with_lag(2s, 20ms);
   run_with_lag(10s, 0ms);
   EXPECT_LT(policy.get_age_limit_reduction(), 10ms);
 
-  run_with_lag(11s, 20ms);
+  run_with_lag(3s, 20ms);
   run_with_lag(59s, 0ms);
   EXPECT_EQ(policy.get_age_limit_reduction(), 300ms);
   run_with_lag(3s, 0ms);
