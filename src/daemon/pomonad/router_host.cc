@@ -9,8 +9,6 @@
 namespace pomona {
 namespace {
 
-constexpr Duration kMaxLateRepairTime = std::chrono::seconds(1);
-
 std::uint64_t draw_seed() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
@@ -70,10 +68,8 @@ bool RouterHost::run_due_slice() {
   }
   begin_slice();
   finish_slice();
-  // On a saturated machine the repairs outlast their window, and the turns must stay equal.
-  if (is_repairing_) {
-    yielding_end_ = now + kMaxLateRepairTime;
-  } else if (is_late_ && now < yielding_end_) {
+  // On a saturated machine the turns must always be equal, or evidence expires behind the busiest routers.
+  if (is_late_ && !is_repairing_) {
     std::this_thread::yield();
   }
   return true;

@@ -82,7 +82,6 @@ class RouterHost {
   TimePoint read_deadline_{};
   TimePoint slice_start_;
   TimePoint batching_end_;
-  TimePoint yielding_end_;
   bool is_shedding_load_ = false;
   bool is_repairing_ = false;
   bool is_late_ = false;
