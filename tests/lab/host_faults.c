@@ -40,7 +40,7 @@ int fsync(int descriptor) {
 }
 
 int fdatasync(int descriptor) {
-  if (strstr(read_descriptor_path(descriptor), "outages.") && has_fault("slow_outage_syncs")) {
+  if (strstr(read_descriptor_path(descriptor), "outages.") && has_fault("slow_disk")) {
     usleep(1500000);
   }
   return (int)syscall(SYS_fdatasync, descriptor);
@@ -51,6 +51,9 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
   if (strstr(path, "refused-reload") && has_fault("full_disk")) {
     errno = ENOSPC;
     return -1;
+  }
+  if (strstr(path, "refused-reload") && has_fault("slow_disk")) {
+    usleep(3000000);
   }
   if (strstr(path, ".crt") && has_fault("kill_at_certificate")) {
     raise(SIGKILL);

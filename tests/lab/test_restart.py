@@ -70,9 +70,9 @@ def test_a_slow_disk_interrupts_no_tunnel(create_lab, tmp_path):
     lab.add_tunnel("r0", "video", "r1", 1000)
     paths = list_paths(lab)
     lab.run("outages")  # Waits until the outage file exists.
-    (tmp_path / "slow_outage_syncs").touch()
+    (tmp_path / "slow_disk").touch()
     lab.run("router", "restart", "r0")
-    (tmp_path / "slow_outage_syncs").unlink()
+    (tmp_path / "slow_disk").unlink()
     assert list_paths(lab) == paths
     assert lab.run_json("outages")["outages"] == []
 

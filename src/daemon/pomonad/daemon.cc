@@ -20,14 +20,18 @@ tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_
     return tl::unexpected(resources.error());
   }
   const RouterConfig& config = configuration.router;
-  std::ignore = configuration.refusal ? store_spare_record(config.data_directory, config)
-                                      : store_refused_reload(config.data_directory, config, std::nullopt);
+  if (!handover) {
+    std::ignore = configuration.refusal ? store_spare_record(config.data_directory, config)
+                                        : store_refused_reload(config.data_directory, config, std::nullopt);
+  }
   Daemon daemon(config_file, configuration, std::move(*resources), signals, log);
   HttpSettings http_settings = configuration.http;
   if (handover) {
     if (auto result = daemon.import_handover(*handover); !result) {
       return result;
     }
+    // In the background, because even a write to the page cache can wait for the disk.
+    daemon.reload_recorder_.store_verdict(config, configuration.refusal, nullptr);
     http_settings.listener.inherited_socket = handover->api_socket.get();
   }
   auto http =
