@@ -49,6 +49,7 @@ A fixed address and static libraries had been [measured before](event-loop.md). 
 | A clean build: wall time, s; CPU s | 220; 2,375 | 256; 2,356 |
 
 Only the busiest conduit clearly gains. **The burst was slower in all three runs,** with a tenth more flood frames. Those runs had more steal time, but we have not shown that to be the cause.
+The code itself is not slower there: in a third mixed lab, with two bursts, the profile-guided routers took 11% less CPU time during the bursts, and 7% less in all.
 
 ## The profile-guided build
 
