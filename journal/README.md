@@ -110,6 +110,7 @@ Each entry records a design decision: the problem, the options with their number
 | [failure-matrix](failure-matrix.md) | How is any failure measured at any moment, and how fast is 0.2.1? |
 | [measurement-check](measurement-check.md) | Does the lab flatter a figure? |
 | [promise-check](promise-check.md) | Does an independent client see the promises kept? |
+| [stress-test](stress-test.md) | Do the features of 0.3.0 hold at ten times their size, past their limits, and for 30 minutes? |
 | [operator-trial](operator-trial.md) | Does the manual suffice to operate a network? |
 | [corner-cases](corner-cases.md) | Which rules of the tools and details of the checks does the manual leave out? |
 | [protocol-details](protocol-details.md) | Which thresholds and special cases do the protocol's pages leave out? |

@@ -2,7 +2,7 @@
 
 The product's checkers and the routers could share a misreading of a promise. So a second client, `tests/lab/promise_client.py`, was
 written from the documents and the API alone. [docs/guarantees.md](../docs/guarantees.md) lists the promises.
-[The third check](#the-third-check) has the latest results for all promises, and [the last section](#acknowledged-writes-in-stored-format-2) those for stored format 2.
+[The check of 0.3.0](#the-check-of-030) has the latest results.
 
 ## Method
 
@@ -428,3 +428,62 @@ lower priority logged unresponsive replicas, and eight others none. With the rou
 The violation: the tail-end of `s011-1/t039531` was paused, and no down event had come 2 s later. In that second the head-end lost six of its nine adjacencies, and
 its log has a step of 158 ms, against the 100 ms between the expiry of evidence and P3's deadline. That fits a late event of a busy head-end, as in
 [overload_collapses_network](bugs/overload_collapses_network.md); the report does not have the event's time. The run was not repeated.
+
+## The check of 0.3.0
+
+A model that had not written the code added the promises of the new features to the client. Its writers now also use protection, diversity, prefixes and `switch`. A second process follows every router's tunnel and
+adjacency events, and the forwarding events of 60 routers. `test_promise_feature_rules.py` injects 25 errors into a correct record, at least one for each rule.
+
+| Promise | Rule |
+| --- | --- |
+| Standby paths | A protected tunnel that is up has a reason, or a complete standby path that shares no link, SRLG or transit router. P3 holds for that path too. A failure that spares it causes no down event |
+| Diversity | Listed partners share no link or SRLG, and with `node` no transit router |
+| Restart | No tunnel without a fault on its path reports a failure or has an outage, during `router restart --all` after the workload, or with one restart a second among the faults |
+| Change records | Each acknowledged write of the client has one record, dated within its call. A rejected one has none. The records of every tunnel form a chain that ends with its saved value, whichever disks were lost |
+| Forwarding table | At rest, every tunnel's labels follow its path, with its prefixes, and no other entry is left. A mirror of the events equals the table. No label passes to another tunnel within 60 s, even across a crash with an intact disk |
+| No outage is missing or too short | The events and the lab's faults give each tunnel's *downtimes*: on a failed link whose loss a router noticed, reported down, or with a dead head-end. Outages or unknown periods cover each from its first millisecond |
+| No working tunnel has one | Each outage lies within the documented lead of a downtime, and names only links that failed. Only a router that lost its disk has unknown time. `availability` equals the sum of the outages |
+
+Not checked: the names of tokens, the records of drains, the forwarder's acknowledgments and real packets.
+
+**What the outage rules tolerate.** The first versions flagged each of these:
+
+- An outage ends at the start of a slice, and its event has the slice's end. The rule allows 0.2 s. A head-end that waits for a core within the slice exceeds that, and the tables count those cases as *long slices*.
+- A router publishes no event before its catch-up, so a kill counts only until the next start.
+- If the lab did not arm every fault in time, a fault is dated by the first lost adjacency, or by the lab's longest delay.
+- A silent loss is dated at the last keepalive. So a tunnel that left the path up to 0.6 s earlier can have an outage. A figure counts them.
+- The record of a tunnel that is deleted within 5 s before its head-end's crash ends at the last heartbeat.
+
+### Runs before the release candidate
+
+Other builds and labs shared the cores and the disk. `pomona-60` had 60 faults and 3 cores, and `pomona-600` 100 faults, 4,000 protected tunnels and 16 cores. Each workload ends with a kill of all routers.
+
+| Network; restarts; lab directory | Build | `lab run` | The client |
+| --- | --- | --- | --- |
+| 60; after; disk | `96cb9b64` | No violation | One of P4, since the rule did not yet count a restart as a change |
+| 60; during; disk | `96cb9b64` | 456 violations, from finding 19 and from events that a restart just after a start hid from it | Findings 19 and 21 |
+| 600; none; disk | `96cb9b64` | Invalid, with 10,728 violations. The lab applied faults up to 8 s late, and took 59 s to restart all routers | Finding 22, and 43 long slices of up to 0.7 s. No lost write and no overbooked link. The late faults make its other rules weak |
+| 600; none; tmpfs | `96cb9b64` | Invalid: the commands of one flapping conduit queued for 2 s, and 7 adjacency ends were lost | 4 long slices of up to 0.27 s, in 199,578 downtimes |
+| 60; during; tmpfs | `b0e99edf`, `-O1` | One of P4, after a restart that it did not know | 18 outages that end early, in 28,420 downtimes. 14 are long slices, as was the one that we traced of the others |
+| 60, 90% full, with a drain; after; tmpfs | `9947ad91`, `-O1` | No violation | Finding 23 |
+
+### 19. A restart waited for the disk (fixed)
+
+One stall of the disk made three restarts time out, and 322 tunnels lost their paths. The old process synced its outage file three times after it had fallen silent. With each sync delayed by 0.8 s, a transit tunnel was down for 4 s.
+
+### 20. The outage of a restart that timed out was too short (fixed)
+
+The reproduction of finding 19 showed it. The head-end's own tunnel lost its reservation 3.7 s after the handover, and its outage started at 5.3 s. The recorder took an imported path for working until 1.9 s before the import.
+Removing that bound changed nothing at first, since the import also reported the expired evidence without its time.
+
+### 21. A switchover after expired evidence had the cause `link_failure`, without a link (fixed)
+
+The recorder took every outage that began and ended in one transition for a repair.
+
+### 22. An outage began before its tunnel existed (fixed)
+
+The tunnel was created 0.5 s before its head-end's crash, and deleted just after the start. `outages` listed 2.98 s, and `availability` 1.14 s. The bound at the creation looked only at tunnels that still existed.
+
+### 23. A second failure can hide the first (open)
+
+[The bug's file](bugs/hidden_first_failure_shortens_outage.md) has it.

@@ -22,6 +22,11 @@ This form is open too.
 - **Cause:** Repairs circle the lost region, and their long paths need early keepalives, which together saturate the machines beside it. [growth.md](../growth.md#the-hard-case-a-hole-in-the-map) has the profile and the attempts.
 - **Test:** None of its own, since the smallest reproduction takes 16 cores for two minutes.
 
+## Protected tunnels that do not fit
+
+This form is open too. The [stress test](../stress-test.md) found it: on 16 cores, a load of 40,000 protected tunnels of which a third are refused takes 102 s, with timeouts and needless switchovers.
+It has no test of its own.
+
 ## Attempts
 
 `pomona-600` and its driver on 4 cores, while builds and tests kept other cores busy. Most runs had a second such lab beside them. The routers' CPU time for one run varied

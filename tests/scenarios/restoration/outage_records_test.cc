@@ -141,6 +141,20 @@ TEST_F(OutageRecords, SwitchoverAfterExpiredEvidenceBlamesNoLink) {
   EXPECT_EQ(get_only_outage().cause, ChangeCause::kUnconfirmed);
 }
 
+// An open bug: see journal/bugs/hidden_first_failure_shortens_outage.md. Once it is fixed, expect the
+// reverse.
+TEST_F(OutageRecords, StillStartAtASecondFailureThatHidesTheFirst) {
+  start_network({{"ab"}, {"bc"}, {"cd"}});
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  run_for(3s);
+  const UnixTime first_cut_time = get_time();
+  cut_link("cd", CutMode::kSilent);
+  run_for(500ms);
+  cut_link("bc");
+
+  EXPECT_GT(get_only_outage().start, first_cut_time);
+}
+
 TEST_F(OutageRecords, PreemptionNamesThePreemptor) {
   start_diamond();
   add_tunnel("b/gold",
