@@ -119,7 +119,8 @@ std::vector<FlowChange> FlowTable::take_changes(const PortNumbers& ports, bool i
     insert_keys(tunnel_entries_, changed_tunnels_);
     insert_keys(tunnels_by_prefix_, changed_prefixes_);
     // The first replaces the default flow of a standalone bridge, which would flood once the lease has ended.
-    changes = {{kLeaseTable, 0, {}, Instructions{}},
+    // Its removal shows that the switch has cleared its tables, as a change of fail_mode does.
+    changes = {{.table = kLeaseTable, .instructions = Instructions{}, .reports_removal = true},
                {kPrefixTable, 0, {}, Instructions{.next_table = kLabelTable}}};
     if (host_port) {  // A host must not choose a label.
       changes.push_back({kPrefixTable, 1, {.in_port = host_port}, Instructions{}});

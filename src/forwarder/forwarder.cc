@@ -21,7 +21,7 @@ Forwarder::Forwarder(boost::asio::io_context& io, ForwarderOptions options)
       retry_timer_(io),
       tick_timer_(io),
       switch_(io, options_.socket_path,
-              {.on_ports_changed =
+              {.on_flows_stale =
                    [this] {
                      needs_all_flows_ = true;
                      program_switch();

@@ -14,6 +14,7 @@ enum class MessageType : std::uint8_t {
   kEchoRequest = 2,
   kEchoReply = 3,
   kSetConfig = 9,
+  kFlowRemoved = 11,
   kPortStatus = 12,
   kFlowMod = 14,
   kMultipartRequest = 18,
@@ -49,6 +50,7 @@ constexpr std::uint16_t kBasicFieldClass = 0x8000;
 constexpr std::uint16_t kExtensibleMatchType = 1;
 constexpr std::uint16_t kPortDescriptionType = 13;
 constexpr std::uint16_t kAtomicAndOrderedFlags = 3;
+constexpr std::uint16_t kSendFlowRemovedFlag = 1;
 constexpr std::uint8_t kAllTables = 0xff;
 constexpr std::uint8_t kPortDeletedReason = 1;
 constexpr std::uint8_t kInitialTtl = 255;
@@ -181,11 +183,13 @@ std::string encode_bundle_header(BundleControl control = {}) {
 }
 
 std::string encode_bundled_change(FlowCommand command, const FlowChange& change) {
-  const std::string cookie_and_mask = encode_number<8>(kCookie) + encode_number<8>(UINT64_MAX);
+  const std::string cookie_and_mask =
+      encode_number<8>(change.reports_removal ? 0 : kCookie) + encode_number<8>(UINT64_MAX);
   const std::string idle_and_hard_timeouts =
       encode_number<2>(0) + encode_number<2>(change.hard_timeout.count());
   const std::string any_buffer_port_and_group(12, '\xff');
-  const std::string flags_and_importance = encode_number<4>(0);
+  const std::string flags_and_importance =
+      encode_number<2>(change.reports_removal ? kSendFlowRemovedFlag : 0) + encode_number<2>(0);
   const std::string flow = cookie_and_mask + encode_number<1>(change.table) + encode_number<1>(command) +
                            idle_and_hard_timeouts + encode_number<2>(change.priority) +
                            any_buffer_port_and_group + flags_and_importance + encode_match(change.match) +
@@ -234,6 +238,8 @@ std::optional<Message> decode_body(MessageType type, std::uint32_t transaction_i
     case MessageType::kMultipartReply:
       return has_fixed_part && decode_number<2>(body, 0) == kPortDescriptionType ? decode_port_list(body)
                                                                                  : std::nullopt;
+    case MessageType::kFlowRemoved:
+      return FlowRemoved{};
     case MessageType::kPortStatus:
       return has_fixed_part ? decode_port_status(body) : std::nullopt;
     case MessageType::kBundleControl:
@@ -252,7 +258,8 @@ std::optional<Message> decode_body(MessageType type, std::uint32_t transaction_i
 
 }  // namespace
 
-// Open vSwitch reports port changes on a management socket only after a SET_CONFIG with a miss_send_len.
+// Open vSwitch sends asynchronous messages on a management socket only after a SET_CONFIG with a
+// miss_send_len.
 std::string encode_greeting() {
   return encode_message(MessageType::kHello, {}) +
          encode_message(MessageType::kSetConfig, encode_number<2>(0) + encode_number<2>(1)) +

@@ -51,6 +51,8 @@ struct FlowChange {
   Match match;
   std::optional<Instructions> instructions;
   std::chrono::seconds hard_timeout{};  // 0 is none.
+  // The switch sends FlowRemoved when it deletes the flow. The flow lacks kCookie, so no bundle deletes it.
+  bool reports_removal = false;
 
   bool operator==(const FlowChange&) const = default;
 };
@@ -81,8 +83,9 @@ struct PortStatus {
   bool is_deleted = false;
 };
 struct BundleCommitted {};
+struct FlowRemoved {};
 
-using Message = std::variant<IgnoredMessage, EchoRequest, PortList, PortStatus, BundleCommitted>;
+using Message = std::variant<IgnoredMessage, EchoRequest, PortList, PortStatus, BundleCommitted, FlowRemoved>;
 
 // Removes the first message from `input`. Returns nullopt while that is incomplete, and an error if it is
 // malformed or reports one.

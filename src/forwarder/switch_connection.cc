@@ -95,10 +95,11 @@ void SwitchConnection::handle_message(const openflow::Message& message) {
                           }
                           if (list.is_last && state_ == State::kListingPorts) {
                             state_ = State::kIdle;
-                            handlers_.on_ports_changed();
+                            handlers_.on_flows_stale();
                           }
                         },
                         [this](const openflow::PortStatus& status) { update_port(status); },
+                        [this](const openflow::FlowRemoved& /*message*/) { handlers_.on_flows_stale(); },
                         [this](const openflow::BundleCommitted& /*message*/) {
                           if (state_ == State::kCommitting) {
                             state_ = State::kIdle;
@@ -116,7 +117,7 @@ void SwitchConnection::update_port(const openflow::PortStatus& status) {
     ports_[status.port.name] = status.port.number;
   }
   if (ports_ != old_ports) {
-    handlers_.on_ports_changed();
+    handlers_.on_flows_stale();
   }
 }
 

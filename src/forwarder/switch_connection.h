@@ -13,8 +13,8 @@ namespace pomona {
 class SwitchConnection {
  public:
   struct Handlers {
-    // Also the first event of each connection. The switch's flows are unknown, or name old port numbers.
-    std::function<void()> on_ports_changed;
+    // The switch's flows are unknown or cleared, or name old port numbers. Each connection starts with it.
+    std::function<void()> on_flows_stale;
     std::function<void()> on_committed;
     std::function<void(const std::string& message)> on_failed;
   };

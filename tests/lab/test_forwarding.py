@@ -247,6 +247,18 @@ def test_the_bridge_is_resynchronized_after_each_restart(lab, restart_process):
 
 
 @needs_switch
+def test_the_bridge_is_resynchronized_after_the_switch_clears_its_flows(lab):
+    labels = wait_until(lambda: list_labels(lab, 1))
+    for command in (["ovs-vsctl", "set-fail-mode", "bridge", "standalone"],
+                    ["ovs-ofctl", "-O", "OpenFlow14", "del-flows", "bridge"]):
+        run_in_switch(lab, "r1", *command)
+        wait_until(lambda: list_labels(lab, 1) == labels, description=f"the flows return after {command}")
+    assert lab.run_json("lab", "ping", "video", "--count", 5, "--interval", "10ms")["received"] == 5
+    # The forwarder's own replacement of the flows must not cause another.
+    wait_until(lambda: re.search(r"duration=[1-9]", dump_flows(lab, 1, "table=3")))
+
+
+@needs_switch
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_lab_down_leaves_nothing(create_lab, is_deleted):
     interfaces = sorted(os.listdir("/sys/class/net"))
