@@ -9,7 +9,7 @@ The kernel shares a core evenly among runnable processes. With 150 of them, 3 ms
 in the run queue, either in the middle of its slice or at its next wake-up. A lost lease is a topology change for 600
 routers and a new handshake, so each loss causes more.
 
-`docs/architecture.md` describes the design, and `docs/performance.md` has the current figures.
+`docs/architecture.md` describes the design, and `docs/performance.md` has the current figures. [few-cores.md](few-cores.md) continues this entry.
 
 ## The design: look at the queue before the work
 
