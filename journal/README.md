@@ -56,6 +56,7 @@ Each entry records a design decision: the problem, the options with their number
 | [cpu-time](cpu-time.md) | What do the compiler and the linker gain, and where does a whole run's CPU time go? |
 | [wakeups](wakeups.md) | What does a wake-up cost? |
 | [overload](overload.md) | How do adjacencies survive a lack of CPU time? |
+| [few-cores](few-cores.md) | Why did runs on 4 cores, or on a shared disk, have violations? |
 | [scheduler](scheduler.md) | Which modules run in a slice, and who reads the lag? |
 | [repair-precedence](repair-precedence.md) | How do repairs get the cores that 600 routers share? |
 | [repair-cost](repair-cost.md) | Where does the CPU time of a repair go, and why did the busiest routers wait longest? |
@@ -116,3 +117,4 @@ Each entry records a design decision: the problem, the options with their number
 | [protocol-details](protocol-details.md) | Which thresholds and special cases do the protocol's pages leave out? |
 | [release-changes](release-changes.md) | What did each release change, in full? |
 | [review](review.md) | Do the libraries behave as the code assumes? |
+| [release-review](release-review.md) | Do Open vSwitch, OpenSSL and systemd behave as 0.3.0 assumes, and does its design hold? |
