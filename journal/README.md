@@ -33,6 +33,7 @@ Each entry records a design decision: the problem, the options with their number
 | [repair-batches](repair-batches.md) | How long do repairs have precedence, and how do they share frames? |
 | [repair-races](repair-races.md) | How does a segment repair survive a second failure? |
 | [hop-states](hop-states.md) | Which states does a hop have, and who ends the wait for a repair? |
+| [core-size](core-size.md) | Did the restructuring make the core smaller? |
 | [path-search](path-search.md) | Which search is fast enough for a restoration? |
 | [head-end-waits](head-end-waits.md) | How long does a head-end wait, and when does it shorten a repaired path? |
 | [competing-setups](competing-setups.md) | Which of two setups wins, and when may one preempt? |
