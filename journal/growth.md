@@ -124,9 +124,22 @@ They now recovered 35 s after the loss, and fell to 13 to 26% at rest. The lost 
 [The retries and queries that followed a loss](region-loss.md) grew with the network, and one machine cannot show what their removal gains at this size. So the question is the same, for the short paths only:
 **does a machine's loss at 6,000 routers still break a promise?** It takes one run, on 41 machines as before.
 
+**It does: 61,374 violations, of P2, P3 and P4 among them, but no lost adjacency.** Run 7 is `ac199180`, built with a profile and run without `perf`. The median steal time was 1 to 3%, and that of the worst machine 12 to 41%,
+so it compares best with run 1. The clocks were stepped by up to 18 ms during the cold start. The 17 conduits were chosen anew. [The plot](../docs/performance.md#growth) shows this run for 6,000 routers.
+
+| | Cold start | Load | Cut of 2,277 | Cut of 3,186 | Machine's loss | Burst | 17 conduits |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **Time; the limit** | **15.6; 0.5 s** | **47.8; 0.5 s** | **44; 36 ms** | **48; 34 ms** | **15% in 2 s** | **29.2; 0.13 s** | **822; 75 ms** |
+| The typical request or tunnel; the p99, ms | | 177; 789 | 26; 44 | 29; 48 | | 665; 18,676 | 68; 822 |
+| Busy cores: the mean; the busiest machine, % | | 52; 63 | | | 64; 93 | 58; 95 | 54; 90 |
+
+Two working tunnels read `unconfirmed` in the load. The other listed violations follow the loss. Eight machines were then over 80% busy for 36 s, and up to 80% for 16 s more; before it, the busiest had 44%.
+There were still 62,000 reroutes and 22,000 abandoned repairs, and 104 alarms `link_too_slow`. The listed alarms and late answers name the same few routers again and again.
+So the simulator's 1,200 routers, which had no violation, do not predict this size. **This run was not profiled, so what now saturates those machines is not known.** Flooding had 78% of the work units of the whole run, and restorations 5%.
+
 ## Smaller networks on those machines
 
-Two runs of each, side by side, at 19 or 20 routers a core: `09ab8aa5` without the scheduler weight, and then `545be8e9`, which [the plot](../docs/performance.md#growth) shows. None lost an adjacency.
+Two runs of each, side by side, at 19 or 20 routers a core: `09ab8aa5` without the scheduler weight, and then `545be8e9`, which the plot shows for these sizes. None lost an adjacency.
 The same cuts of `pomona-600` take about 35 ms on one quiet machine, so the network and the steal time dominate these times.
 
 | Routers; machines | Load, s | Two cuts: p99, ms | Burst, s | Violations |
@@ -146,9 +159,18 @@ The same cuts of `pomona-600` take about 35 ms on one quiet machine, so the netw
 
 ## What stands in the way
 
-- **The machines beside a hole.** Eight of them take its repairs, its detours and their evidence, at over 90% of their cores for 30 s, while the mean is 67%. Their profile is flat: searches have under 15%, and no function over 6%.
-  Run 5 still had 70,000 reroutes and 23,000 abandoned repairs. The next step is to start no repair for an LSP whose head-end may be dead, and to take the lost region out of the map in one step.
-- **Long paths** saturate machines in the load alone. That run was not profiled; early keepalives for every LSP of over 12 hops are the likely cause.
-- **The load** waits for the slowest machine in each of 100 waves, with half of the cores idle. It needs a window for each head-end in place of global waves.
-- **Memory** is 20.7 MB against a target of 12, since each router holds the whole decoded graph.
-- **The driver's planners** still take over a minute after a run with 17 conduits. Before any recorded change, its P4 message also gives the time since 1970.
+The limits are for the busiest machine, at 11 µs for a signaling message and 2.1 µs for a record.
+
+| Missed target | Measured | Limit | The rest |
+| --- | --- | --- | --- |
+| A machine's loss: 97% in 2 s, and no violation | 15% | The hold time of 0.8 s, and 13,900 tunnels with about 20 messages: 55 ms of the 56 cores beside the hole | In run 5's profile, searches had under 15% and no function over 6%. The repairs share saturated machines with the burst for seconds, but have precedence for only 140 ms. A router at the hole gets one turn in 150, whatever it has to do |
+| A cut of 34,000: 500 ms | 822 for 36,257 | 75 ms | The median is 68 ms. Eight machines were still over 80% busy from the loss. No run has cut these conduits in a quiet network |
+| The burst: 1.5 s | 29 s | 0.13 s | Requests to the lost machine cannot end before it is ready again, 24 s later. Without a loss, run 4 took 13 s, and 90% of its machines 4.2 s |
+| The load: 20 s | 48 s | 0.5 s for the setups. Meanwhile each router installs up to 6,000 bandwidth records a second, which takes 1.9 of 8 cores | Half of the cores are idle, since each of 100 waves waits for the slowest machine. Larger waves broke promises. It needs a window for each head-end |
+| Memory: 12 MB | 20.6 | 9.3 MB: the records' bodies 3.6, the edges that a search reads 1.5, search tables and tunnels 1 each, and the process 2.2 | [Decoded copies of the bodies](large-networks.md): edge details 3.8 MB, names and groups 2.4, nodes and origins 2 |
+| 2,000 routers on one machine: 100 ms | 212 and 103 for `96cb9b64` on quiet cores | The floor of 40 ms. 5,500 repairs with 15 messages take 28 ms of 32 cores | Not profiled at this size. With 600 routers, [the cost is in the frames](time-budget.md), and here 63 routers share a core |
+| 200,000 tunnels, a cut of 20,000: 100 ms | 188 for 27,924, likewise | 15 messages each take 144 ms of 32 cores, or 103 ms for 20,000 | Within a third of the limit, so only a cheaper message helps |
+| Long paths: no violation | 128,350 in the load of run 6 | Twice the hops: 1 s for the setups | Not profiled, and not run again. Early keepalives for every LSP of over 12 hops are the likely cause |
+
+The next step is a profile of the routers at the hole, and then precedence for repairs for as long as they last, which the guard on requests now forbids.
+The driver's planners still take over a minute after a run with 17 conduits. Before any recorded change, its P4 message also gives the time since 1970.

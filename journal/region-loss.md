@@ -3,7 +3,7 @@
 ## Problem
 
 A machine with 150 of 6,000 routers lost power in a burst, and its neighbors stayed saturated for over 30 s, with [109,127 violations](growth.md#the-hard-case-a-hole-in-the-map).
-We had blamed the repairs that circle the hole. That was mostly wrong: they end within 3 s.
+We had blamed the repairs that circle the hole. With 600 and 1,200 routers they end within 4 s, and other work kept the cores busy. Removing that work did not suffice for 6,000.
 
 ## Method
 
@@ -64,7 +64,8 @@ The first form of the back-off counted from the time at which the tunnels were b
 | 600, starved | 29,242 → 10,398 | 17 → 17 | 347 → 343 |
 | 600 real processes, two runs each | 8,009, 942 → 3,172, 393 | 75, 61 → 75, 68 | 524, 495 → 422, 423 |
 
-**So the collapse that outlasted the repairs is gone, but the repairs themselves still break promises at 37 routers a core.** Working tunnels read `unconfirmed` from 1.9 s after the loss on, and one run had six down events that were about 30 ms late.
+**So promises still break at 37 routers a core, although restorations take a third of the work units.** Working tunnels read `unconfirmed` from 1.9 s after the loss on, and one run had six down events that were about 30 ms late.
+[6,000 routers](growth.md#after-the-changes-for-a-lost-region) had 61,374 violations instead of about 109,000, and still only 15% of the bandwidth in 2 s.
 
 ## The limit, and what stands in the way
 

@@ -18,9 +18,9 @@ This form is open too.
 
 - **Found by:** running 6,000 routers on 40 machines, at 19 routers a core.
 - **Trigger:** A machine with 150 neighboring routers loses power during a burst. On one machine: `pomona-600` on 16 cores, whose 80 most central routers pause 200 ms into the burst, die 1.5 s later, and start 9 s after the pause.
-- **Symptom:** 13 to 17% of the restorable bandwidth is back after 2 s. For about 30 s, working tunnels read `unconfirmed` 100,000 times in all, down events miss P3's 2 s, answers take over 7 s, and the databases miss P4's 10 s.
-- **Cause:** Repairs circle the lost region, and their long paths need early keepalives, which together saturate the machines beside it. [growth.md](../growth.md#the-hard-case-a-hole-in-the-map) has the profile and the attempts.
-- **Test:** None of its own, since the smallest reproduction takes 16 cores for two minutes.
+- **Symptom:** 13 to 17% of the restorable bandwidth is back after 2 s. For about 30 s, working tunnels read `unconfirmed` tens of thousands of times, down events miss P3's 2 s, answers take over 7 s, and the databases miss P4's 10 s.
+- **Cause:** Repairs circle the lost region, and their long paths need early keepalives, which together saturate the machines beside it. [growth.md](../growth.md#the-hard-case-a-hole-in-the-map) has the profile and the attempts. [Four further causes](../region-loss.md) are removed or reduced, and `ac199180` had 61,374 violations instead of 109,127.
+- **Test:** `tests/scenarios/restoration/region_loss_test.cc` covers those four. The remainder has none, since its smallest reproduction takes the simulator over two minutes.
 
 ## Protected tunnels that do not fit
 
