@@ -6,6 +6,8 @@
 #include "testbed/exploration/disk_faults.h"
 #include "testbed/exploration/random_network.h"
 
+#include "verify/access/fan_out.h"
+
 namespace pomona {
 
 using namespace std::chrono_literals;
@@ -218,9 +220,28 @@ void FaultInjector::disturb_handover(const std::string& router, Duration start_d
   schedule_end(delay, {.end = random_.draw_element(faults)});
 }
 
-void FaultInjector::wait_for_restarts() {
-  if (std::exchange(has_restarts_, false)) {
+void FaultInjector::wait_for_restarts(bool polls_status) {
+  if (!std::exchange(has_restarts_, false)) {
+    return;
+  }
+  if (!polls_status) {
     network_.run_for(kMaxRestartDuration);
+    return;
+  }
+  std::vector<std::string> routers;
+  for (const TopologyRouter& router : network_.get_topology().routers) {
+    if (network_.get_mirror().is_running(router.name)) {
+      routers.push_back(router.name);
+    }
+  }
+  Simulator& simulator = network_.get_simulator();
+  const auto is_restarting = [](const QueryResult<StatusView>& status) {
+    return !status || status->is_restarting;
+  };
+  const UnixTime deadline = simulator.get_time() + kMaxRestartDuration;
+  while (simulator.get_time() < deadline &&
+         std::ranges::any_of(query_routers(simulator, &RouterAccess::fetch_status, routers), is_restarting)) {
+    network_.run_for(100ms);
   }
 }
 

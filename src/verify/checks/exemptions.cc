@@ -13,6 +13,9 @@ namespace {
 // A lease covers a queue of less than this in each direction, and so does the evidence of a whole path.
 constexpr Duration kToleratedQueueingDelay = std::chrono::milliseconds(250);
 
+// What the simulator's jitter and the routers' slices add to a measured delay.
+constexpr Duration kDelayMeasurementError = std::chrono::milliseconds(10);
+
 // A power loss closes no connection. The owner notices after the probe interval and the response timeout.
 constexpr Duration kMaxDeadSessionTime = std::chrono::seconds(5 + 48);
 
@@ -207,7 +210,12 @@ void Exemptions::record_replicas(const StatusView& status) {
 
 // No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
 bool Exemptions::may_raise_alarm(const std::string& router, const AlarmEvent& alarm) const {
-  if (alarm.code == "link_too_slow" || alarm.code == "link_delay_exceeded") {
+  if (alarm.code == "link_delay_exceeded") {
+    std::int64_t delay_us = 0;
+    return absl::SimpleAtoi(parse_name_after("delay of ", alarm.message), &delay_us) &&
+           may_measure_delay(router, parse_name_after("link ", alarm.message), Duration(delay_us));
+  }
+  if (alarm.code == "link_too_slow") {
     return was_impaired(parse_name_after("link ", alarm.message), now_);
   }
   // These follow from adjacency losses, each of which needs its own cause, and from the workload's loads.
@@ -217,6 +225,21 @@ bool Exemptions::may_raise_alarm(const std::string& router, const AlarmEvent& al
   const std::string replica = parse_name_after("replica ", alarm.message);
   return replica.empty() ? may_raise_disk_alarm(router, alarm.code) && !reports_lost_commit(router, alarm)
                          : may_raise_session_alarm({router, replica}, alarm.code);
+}
+
+// A low bit rate explains any delay, and a queue only its own.
+bool Exemptions::may_measure_delay(const std::string& router, const std::string& link, Duration delay) const {
+  const NetworkGraph& graph = mirror_.get_graph();
+  const auto direction = graph.find_direction(graph.find_router(router).value(), link);
+  const auto impairments = impairments_.find(link);
+  if (!direction || impairments == impairments_.end()) {
+    return false;
+  }
+  const Duration excess = delay - graph.get_direction(*direction).delay - kDelayMeasurementError;
+  return std::ranges::any_of(impairments->second, [&](const Impairment& impairment) {
+    return impairment.end >= now_ - options_.recovery_time &&
+           (impairment.is_slow || excess <= impairment.queueing_delay);
+  });
 }
 
 // A crash explains only the loss of entries that were not committed. The first index is that of the own copy.

@@ -118,6 +118,8 @@ class Exemptions {
   [[nodiscard]] bool may_report_disk_fault(const std::string& reporter, const std::string& disk) const;
   // Returns the worst of what has recently applied to the link.
   [[nodiscard]] Impairment get_impairment(const std::string& link) const;
+  [[nodiscard]] bool may_measure_delay(const std::string& router, const std::string& link,
+                                       Duration delay) const;
   [[nodiscard]] bool may_raise_disk_alarm(const std::string& router, const std::string& code) const;
   [[nodiscard]] bool may_raise_session_alarm(const SessionId& session, const std::string& code) const;
   [[nodiscard]] bool has_had_outage(const std::string& router, UnixTime since) const;

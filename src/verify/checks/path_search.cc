@@ -314,4 +314,18 @@ std::optional<Path> find_standby_path(const NetworkGraph& graph, const Path& oth
                    });
 }
 
+bool has_protected_pair(const NetworkGraph& graph, RouterIndex head_end, RouterIndex tail_end,
+                        const Constraints& constraints, DirectionFilter is_usable) {
+  const auto has_standby = [&](const std::optional<Path>& path) {
+    return path && find_standby_path(graph, *path, constraints, is_usable);
+  };
+  const std::optional<Path> best_path = find_path(graph, head_end, tail_end, constraints, is_usable);
+  const auto has_pair_without = [&](DirectionIndex excluded) {
+    return has_standby(find_path(graph, head_end, tail_end, constraints, [&](DirectionIndex direction) {
+      return direction != excluded && is_usable(direction);
+    }));
+  };
+  return has_standby(best_path) || (best_path && std::ranges::any_of(*best_path, has_pair_without));
+}
+
 }  // namespace pomona::verify

@@ -358,9 +358,9 @@ bool RequestChecker::has_path(RouterIndex head_end, TunnelId id, const TunnelSpe
     return false;
   }
   const NetworkGraph& graph = exemptions_.get_greatest_delay_graph();
-  const std::optional<Path> path = find_path(graph, head_end, *tail_end, spec.constraints, is_usable);
-  return path && (spec.protection == Protection::kNone ||
-                  find_standby_path(graph, *path, spec.constraints, is_usable));
+  return spec.protection == Protection::kNone
+             ? find_path(graph, head_end, *tail_end, spec.constraints, is_usable).has_value()
+             : has_protected_pair(graph, head_end, *tail_end, spec.constraints, is_usable);
 }
 
 std::string RequestChecker::format_call(const ClientCall& call) const {

@@ -82,6 +82,23 @@ void audit_unused_paths(const NetworkGraph& graph, const NetworkSnapshot& snapsh
   }
 }
 
+// The audit of the databases accepts a link's measured delay, so an alarm must have announced that value.
+void audit_measured_delays(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
+                           const Exemptions& exemptions, ViolationLog& log) {
+  const ReportedLinks links(graph, snapshot);
+  for (DirectionIndex direction = 0; direction < graph.get_direction_count(); ++direction) {
+    const Duration max_delay = exemptions.get_greatest_delay_graph().get_direction(direction).delay;
+    if (const LinkView* link = links.find_view(direction);
+        links.is_up_at_both_ends(direction) && link->measured_delay > max_delay) {
+      log.add_violation(
+          kOneMap,
+          fmt::format(
+              "no fault explains the lasting link_delay_exceeded: link {} has a measured delay of {} us",
+              graph.format_direction(direction), link->measured_delay.value_or(max_delay).count()));
+    }
+  }
+}
+
 // A large network traces an evenly spaced sample.
 void audit_label_tables(const ObservedNetwork& network, const NetworkGraph& graph,
                         const NetworkSnapshot& snapshot, ViolationLog& log) {
@@ -149,6 +166,7 @@ NetworkSnapshot audit_settled_network(const ObservedNetwork& network, const Audi
   }
   audit_statuses(network.access, checker, log);
   audit_snapshot(graph, snapshot, options, log);
+  audit_measured_delays(graph, snapshot, checker.get_exemptions(), log);
   audit_unused_paths(graph, snapshot, checker.get_exemptions(), log);
   return snapshot;
 }

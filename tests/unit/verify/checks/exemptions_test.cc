@@ -40,6 +40,18 @@ class ExemptionsTest : public testing::Test {
   Exemptions exemptions{mirror, options};
 };
 
+TEST_F(ExemptionsTest, QueueExplainsOnlyAMeasuredDelayOfItsOwnSize) {
+  const auto may_measure_delay = [&](Duration delay) {
+    return exemptions.may_raise_alarm(
+        "a", {"link_delay_exceeded",
+              "link ab has a measured one-way delay of " + std::to_string(delay.count()) + " us"});
+  };
+  EXPECT_FALSE(may_measure_delay(50ms));
+  exemptions.record_link_impairment("ab", 50ms, /*is_slow=*/false);
+  EXPECT_TRUE(may_measure_delay(50ms));
+  EXPECT_FALSE(may_measure_delay(100ms));
+}
+
 TEST_F(ExemptionsTest, ReadyOwnerMayLackItsQuorumOnlyWithoutAMajority) {
   record_ready_owner();
   apply_action(KillRouterAction{"b"});

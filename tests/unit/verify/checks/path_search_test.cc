@@ -98,5 +98,22 @@ TEST(PathSearchTest, AgreesWithAnEnumerationOfAllPaths) {
   EXPECT_GT(found_count, 500);
 }
 
+// The best path 0-1-2-3 leaves no second one, but 0-1-3 and 0-2-3 are a pair.
+TEST(PathSearchTest, FindsAProtectedPairThatTheBestPathBlocks) {
+  Topology topology;
+  for (const char* router : {"0", "1", "2", "3"}) {
+    topology.routers.push_back({router});
+  }
+  for (const auto& [name, metric] :
+       {std::pair<std::string, std::uint32_t>{"01", 1}, {"12", 1}, {"23", 1}, {"02", 5}, {"13", 5}}) {
+    topology.links.push_back({.name = name, .a = name.substr(0, 1), .b = name.substr(1), .metric = metric});
+  }
+  const NetworkGraph graph(topology);
+
+  EXPECT_TRUE(has_protected_pair(graph, 0, 3, {}, [](DirectionIndex) { return true; }));
+  EXPECT_FALSE(has_protected_pair(
+      graph, 0, 3, {}, [&](DirectionIndex direction) { return graph.get_link(direction).name != "13"; }));
+}
+
 }  // namespace
 }  // namespace pomona::verify
