@@ -168,6 +168,18 @@ void run_script(FrameKind kind, const Script& script, WireSchema& schema, FrameW
   network.query_routers();
 }
 
+// A stored input would stop reaching this case with the next change of the wire schema.
+void check_oversized_edit_is_dropped(WireSchema& schema) {
+  constexpr int kUnknownFieldNumber = 1000;
+  FrameWalker walker(schema, [](Message& message) {
+    message.GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(
+        kUnknownFieldNumber, std::string(kMaxFrameBytes, 'x'));
+  });
+  const std::string frame = "\xC0\x3E\x01";  // The field kUnknownFieldNumber, with the value 1.
+  POMONA_CHECK(walker.walk_bytes(schema.get_type("Frame"), frame) == frame,
+               "an edit exceeded kMaxFrameBytes");
+}
+
 // What the undisturbed runs send.
 class Census {
  public:
@@ -178,6 +190,7 @@ class Census {
   };
 
   Census(FrameKind kind, const std::vector<Script>& scripts, WireSchema& schema) {
+    check_oversized_edit_is_dropped(schema);
     for (const Script& script : scripts) {
       identifiers_.emplace_back();
       run_script(kind, script, schema, [this](const Message& message) { add_message(message); });

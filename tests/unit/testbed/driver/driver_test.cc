@@ -26,6 +26,7 @@ class ImperfectTestbed final : public Testbed {
 
   void set_buffer_size(std::size_t event_count) { buffer_size_ = event_count; }
   void set_silent_router(std::string router) { silent_router_ = std::move(router); }
+  void set_properties(const TestbedProperties& properties) { properties_ = properties; }
   void set_falsifies_deletions() { falsifies_deletions_ = true; }
   void set_timed_out_batch_count(std::size_t count) { timed_out_batch_count_ = count; }
   [[nodiscard]] const std::vector<std::size_t>& get_batch_sizes() const { return batch_sizes_; }
@@ -66,7 +67,7 @@ class ImperfectTestbed final : public Testbed {
     });
   }
 
-  [[nodiscard]] TestbedProperties get_properties() const override { return {.max_clock_skew = 1ms}; }
+  [[nodiscard]] TestbedProperties get_properties() const override { return properties_; }
   void submit_command(const std::string& router, Command command, ReplyHandler handler) override {
     if (falsifies_deletions_ && std::holds_alternative<DeleteTunnel>(command)) {
       simulator_.schedule_handler(1ms, [handler] { handler(Done{}); });
@@ -98,6 +99,7 @@ class ImperfectTestbed final : public Testbed {
  private:
   Simulator simulator_;
   std::size_t buffer_size_ = std::numeric_limits<std::size_t>::max();
+  TestbedProperties properties_{.max_clock_skew = 1ms};
   bool falsifies_deletions_ = false;
   std::string silent_router_;  // It gives no events.
   std::size_t timed_out_batch_count_ = 0;
@@ -246,10 +248,12 @@ TEST_F(DriverTest, ReportsProgressDuringASlowInitialLoad) {
   testbed.set_timed_out_batch_count(3);
   std::vector<std::string> lines;
   options.report_progress = [&](std::string_view line) { lines.emplace_back(line); };
+  // The replay of a simulation has no thread, so its progress does not depend on real time.
+  testbed.set_properties({.is_simulated = true});
   run_events({});
-  // The injected timeouts are violations. Their count so far depends on the replay's progress in real time.
+  // No fault explains the timeouts of the first wave.
   EXPECT_THAT(lines, Contains(testing::MatchesRegex(
-                         "64 initial requests remain, [0-9]+ violations, [0-9]+ history entries to check")));
+                         "64 initial requests remain, 24 violations, [0-9]+ history entries to check")));
 }
 
 TEST_F(DriverTest, ComparesCongestionReliefWithThePlanner) {
