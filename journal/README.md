@@ -119,3 +119,4 @@ Each entry records a design decision: the problem, the options with their number
 | [release-changes](release-changes.md) | What did each release change, in full? |
 | [review](review.md) | Do the libraries behave as the code assumes? |
 | [release-review](release-review.md) | Do Open vSwitch, OpenSSL and systemd behave as 0.3.0 assumes, and does its design hold? |
+| [check-review](check-review.md) | Did a check, a test or a guarantee become weaker? |

@@ -1,0 +1,77 @@
+# Did a check or a test become weaker?
+
+A model that wrote none of them read each change of the checkers since `6818647` (0.2.1), and of the tests since `96cb9b64`.
+The rule: a wider exemption, a longer timeout or a weaker promise is no fix, and only a test that is as strict replaces a wrong one.
+Four checker files, one test and one fuzzer input were weaker or incomplete. The last section says what remains so.
+
+## Checkers
+
+Each file that lost lines. The verdict compares it with `6818647`, before the corrections of this review.
+
+| File | Verdict | Why |
+| --- | --- | --- |
+| `exploration.cc` | **Weaker** in a quarter of the seeds | It adds restarts, datagram faults, protection and forwarders, and removes no fault. But a round with a restart waited 10 s before P4's 10 s began, also for its other faults. Partly corrected |
+| `fault_injector.h` | Stricter | Three more faults. Only the constructor moved |
+| `audit.cc` | Stricter | The events must also give the listed standby path |
+| `audit_databases.cc` | **Weaker** | It took the owner's measured delay as the expected one, whatever its size. Corrected in `settled_audit.cc` |
+| `audit_tunnels.cc` | Stricter | Standby reservations and constraints, and node diversity. For links and SRLGs the test is the old one |
+| `exemptions.cc` | **Weaker** | Any queue excused `link_delay_exceeded` of any size, and that size then loosened the checks of delay bounds. Corrected. A handover excuses the log's catch-up, and no loss |
+| `history.cc` | As strict | It records `hold_down`. Only such a call excuses a `down` event with the cause `request` |
+| `history_checker.cc` | Stricter | Standby paths get P3 and the constraints. Only the time of a handover has no verdict |
+| `history_checker.h` | Stricter | A second path checker, for the standby paths |
+| `live_audit.cc` | Stricter | A missing standby fails the check that all tunnels are up. Only a written tunnel's own standby hops join its exemption |
+| `network_mirror.cc` | Stricter | Snapshots carry the standby path |
+| `path_checker.cc` | As strict | The same rules for either path. The new return for an empty path skips two empty loops |
+| `path_checker.h` | As strict | The default is the active path |
+| `priority_planner.cc` | As strict | It skips only searches between partitions, which cannot succeed |
+| `request_checker.cc` | As strict for unprotected tunnels, **incomplete** for protected ones | It tried only the best path for a pair, so it missed a needless refusal in a trap topology. Partly corrected |
+| `settled_audit.cc` | Stricter | It also finds a missing or drained standby that has room |
+| `tunnel_set.cc` | As strict | The reference search avoids a partner's standby and routers only where the request demands that |
+| `.ci/run` | As strict | Every stage remains. The two ASan stages have complementary labels, and the stages with deadlines still run alone |
+| `scripts/lint` | As strict | Without a base commit it checks every file. The newer clang-tidy has two of its new checks turned off |
+
+The label checker in `simulated_switches.cc` is new, so it replaces nothing. For 60 s after a replaced disk it exempts only the pairs of label and tunnel that
+were assigned before. That is the [documented limit](../docs/forwarding.md), and two later assignments are still checked. It does not model the tag that keeps those packets apart.
+
+## Tests
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `TunnelsBehindAFullCutNeedNoSearch` | Stricter | It pins all 100 outcomes instead of 3, with the same bound on searches |
+| `PlanUnderShortageRestoresTheMostTunnels`, replaced | As exact, but **the property is gone** | A plan no longer restores the most tunnels. That is a [measured trade](small-tunnels-first.md), and none of P1 to P4. Three more cases pin that priority decides |
+| `PlanPreemptsOnlyFor…`, `TunnelWithoutCapacity…`, `SmallTunnelsShareBypasses…` | As strict | Exact results of the new order, with as many preemptions and searches |
+| `EntryWithoutCapacityEndsAtOnce…`, `Plans.PreemptWhere…` | As strict | Swapped bandwidths give each tunnel its old role, and the assertions are unchanged |
+| `Plans.LeaveTheLowestPriorityDown…`, `Plans.DoNotKeepATunnelDown…` | As strict | Priority now causes the entry without capacity that they need. A shortage within one priority is left to the unit tests |
+| `PreemptionCascade`, `test_a_slow_disk_interrupts_no_tunnel`, `RequestsForALostTailEndQueryNoRouter` | Stricter | One more fault each, or a longer one |
+| `AgeLimitsStayLowForAMinute…` | As strict | It brackets the new threshold more closely |
+| The list of known issues; the mutation `evidence_outlasts_the_deadline`; the script `full_bottleneck_delays_evidence` | As strict | The same condition, at its new location |
+| The separate client's old rules | Stricter | They cover standby paths. Status 400 passes only for a switch. `--restarts during` ignores the verdict of `lab run`, and is off by default |
+| Its outage rule, `9947ad91` | Stricter | The first lost adjacency can only date a fault earlier |
+| Its outage rule in `test_promises.py` | Loose, but new | An outage may end 2 s early there, so that test checks little more than its existence and its start. The client's default is 0.2 s |
+| `ReportsProgressDuringASlowInitialLoad` | **Weaker** | It accepted any count of violations. It now replays without a thread, and expects 24 again |
+| The shards of `scripts/fuzz` | As strict | Each file runs once, and any failed shard fails the stage |
+| The stored input of `link_frame` | **Ineffective** | An instrumented replay made no oversized frame. Its bytes select message types by index, and the schema has changed. A direct check in the harness replaces it, and aborts without the guard |
+
+## The guarantees
+
+The statements of P1 to P4 and their deadlines are those of both earlier commits. The shorter page had lost three promises and five limits, which are back:
+
+- **Promises:** the replica with the last copy cannot be replaced; a 503 names the missing replicas; late replies cause no false 409.
+- **Limits:** the 3 s of a stall need a stall notice; an overloaded head-end keeps a tunnel on a newly excluded link; the 5 s start when the head-end reads the write;
+  a stale database can refuse within the listed limits; a stalled disk or a late fault can make a checker blame the routers.
+
+## Corrections, and what remains
+
+| Correction | Still unchecked |
+| --- | --- |
+| A measured delay may exceed the link's by the injected queue and 10 ms. In a settled network, a recent fault must still explain it | Its size on a link with a low bit rate. `pomona check` knows no faults, so it still trusts the value |
+| The search for a pair also tries the best path without each of its links | A pair that needs two exclusions. A needless preemption by a protected tunnel's restoration, if only one path was free |
+| In the seeds with `seed % 16 >= 8`, P4's deadline starts once no router reports a restart | The other half of the seeds with restarts keeps the fixed wait |
+
+**Polling in every seed was tried.** It passed 1,000 seeds, but changed the timing of seed 19500005, which reproduces [an open bug](bugs/checker_joins_ended_pause_to_later_failure.md).
+
+**A wrong guess.** The audit of measured delays first failed 14 scenario cases. They add delay without telling the checker, and expect the alarm by its text.
+The audit's message now names that alarm, so their existing allowance covers the same condition.
+
+With the corrections, 4,000 seeds from 20600000 and all scenarios pass. So the weaker checks had hidden no bug in those seeds.
+The tests that changed between `6818647` and `96cb9b64` were not reviewed here, except for the driver's and the fuzzers'.
