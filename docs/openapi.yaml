@@ -47,7 +47,8 @@ paths:
       summary: Create or replace a tunnel
       description: >-
         201 (created) and 200 (replaced) mean that the tunnel is up and saved. Three writes succeed even while
-        the tunnel is down: a repeat of what is saved, a change of only the description, and a restore.
+        the tunnel is down: a repeat of what is saved, a change of only the description, the customer or the
+        prefixes, and a restore.
       parameters:
         - $ref: "#/components/parameters/IfMatch"
         - name: If-None-Match
