@@ -307,12 +307,12 @@ OutageStore::OpenOutage OutageStore::insert_outage(const OutageUpdate& update) {
     }
     // The file is ahead of its heartbeat by up to kMaxEvidenceAge.
     const std::int64_t limit = to_unix_us(update.start);
-    outage.start = std::max(
-        {outage.start,
-         from_unix_us(
-             query_integer("SELECT max(end) FROM outages WHERE name = ? AND end <= ?", {update.name, limit})),
-         from_unix_us(query_integer("SELECT max(start) FROM tunnels WHERE name = ? AND start <= ?",
-                                    {update.name, limit}))});
+    outage.start =
+        std::max({outage.start,
+                  from_unix_us(query_integer("SELECT max(end) FROM outages WHERE name = ? AND end <= ?",
+                                             {update.name, limit})),
+                  from_unix_us(query_integer("SELECT max(start) FROM tunnels WHERE name = ? AND start <= ?",
+                                             {update.name, limit}))});
   }
   run_sql("INSERT INTO outages (name, customer, bandwidth_mbps, start, end) VALUES (?, ?, ?, ?, ?)",
           {update.name, update.customer, update.bandwidth_mbps, to_unix_us(outage.start),
