@@ -118,7 +118,9 @@ void HopLifecycle::append_sample(BandwidthSamples& samples, LinkId link) const {
 std::vector<LinkSample> HopLifecycle::list_full_links(Mbps bandwidth_mbps) const {
   std::vector<LinkSample> samples;
   for (const LinkLedger& link : ledger_.get_links()) {
-    if (samples.size() < kMaxNoticeSampleCount && link.get_free_mbps() < bandwidth_mbps) {
+    // The sample replaces a later ledger query, by which time the preemptions in progress may have left room.
+    if (samples.size() < kMaxNoticeSampleCount && link.get_free_mbps() < bandwidth_mbps &&
+        link.get_free_mbps() + link.compute_claim_gains()[kLowestPriority] < bandwidth_mbps) {
       samples.push_back({link.get_id(), link.get_free_mbps()});
     }
   }

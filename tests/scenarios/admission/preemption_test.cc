@@ -50,6 +50,33 @@ TEST_P(PreemptionCascade, ThroughAllPrioritiesConvergesInTime) {
   EXPECT_THAT(get_path("b/t7"), ElementsAre("bc", "cd", "de", "ef8"));
 }
 
+// While the notice travels to a, the preemption of d/large frees 900 Mbit/s on bc2.
+TEST_F(Preemption, VictimUsesTheBandwidthThatAConcurrentPreemptionFrees) {
+  start_network({{.name = "ab", .delay = 20ms},
+                 {.name = "db", .delay = 2ms},
+                 {.name = "bc0", .capacity_mbps = 300, .metric = 10, .srlgs = {"s0"}},
+                 {.name = "bc1", .metric = 11, .srlgs = {"s1"}},
+                 {.name = "bc2", .metric = 12, .srlgs = {"s2"}}});
+  add_tunnel("a/victim", {.tail_end = "c", .bandwidth_mbps = 300, .priority = 5});
+  add_tunnel("b/bystander", {.tail_end = "c", .bandwidth_mbps = 1000});
+  add_tunnel("d/large",
+             {.tail_end = "c", .bandwidth_mbps = 1000, .constraints = {.exclude_srlgs = {"s0", "s1"}}});
+  wait_for_convergence();
+
+  submit_put("b/first", {.tail_end = "c",
+                         .bandwidth_mbps = 100,
+                         .priority = 0,
+                         .constraints = {.exclude_srlgs = {"s0", "s1"}}});
+  submit_put("b/second", {.tail_end = "c",
+                          .bandwidth_mbps = 300,
+                          .priority = 0,
+                          .constraints = {.exclude_srlgs = {"s1", "s2"}}});
+  wait_for_convergence();
+
+  EXPECT_THAT(get_path("a/victim"), ElementsAre("ab", "bc2"));
+  EXPECT_THAT(get_path("b/bystander"), ElementsAre("bc1"));
+}
+
 TEST_F(Preemption, TakesTheFewestVictimsOfTheLowestPriority) {
   start_network({{.name = "ab"}, {.name = "bc"}, {.name = "db"}});
   add_tunnel("d/medium", {.tail_end = "c", .bandwidth_mbps = 400, .priority = 4});

@@ -1,0 +1,9 @@
+# preemption_notice_hides_freed_bandwidth
+Status: fixed
+- **Found by:** `pomona sim explore`, seed 21106254.
+- **Symptom:** "liveness: r11/t17 preempted r0/filler0 although a path had room throughout".
+- **Cause:** A victim's notice lists the owner's full links, and its head-end then skips their ledger query. The notice listed a link on which another claim was about to free 2,600 Mbit/s more than it needed.
+  That bandwidth was free before the notice arrived.
+- **Fix:** The owner omits a link on which the preemptions in progress could leave room for the tunnel, so the head-end queries it. Only that case costs a round trip, and only if the tunnel would otherwise preempt.
+  A notice, like a ledger reply, still cannot show a release that the owner learns of after sending it.
+- **Test:** `Preemption.VictimUsesTheBandwidthThatAConcurrentPreemptionFrees`.
