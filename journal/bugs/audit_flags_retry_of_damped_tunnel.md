@@ -9,5 +9,5 @@ Status: open for the searches of a head-end; the three causes below are fixed
 - **Fix of 1:** A pass that only such a timer has started counts once it is 2.9 s old, so the audit still finds one that never ends. Its moves always count.
 - **Fix of 2:** A drain move that fails in the slice that started it needs no second review.
 - **Fix of 3:** A round that only this timer has started counts once it has lasted a move's timeout.
-- **Open:** The reviews and searches of a head-end still count while they wait for a slice, whatever started them. A drain's retry of 5,000 tunnels shows that on real processes.
+- **Open:** The reviews and searches of a head-end still count while they wait for a slice, whatever started them. A drain's retry of 5,000 tunnels shows that on real processes. In seed 21132812 the audit reads the status 2 ms after a congested link's 20 s retry has asked a tunnel to move.
 - **Test:** `Damping.EndOfALinkPenaltyIsNoPendingWorkWithoutAShorterPath`, `DrainAdmission.RetryOfATunnelWithoutAnotherPathIsNoPendingWork` and `CongestionControlTest.PeriodicRetryIsPendingWorkOnlyIfItLastsOrAnotherTriggerJoinsIt` fail without their fixes. `tests/known_issues/scripts/audit_flags_retry_of_damped_tunnel.py` is expected to fail.
