@@ -128,6 +128,15 @@ returned, 42 ms before a refusal. The checker looked at its quorum only at the r
 
 Seed 260317 failed once at an earlier commit. It passes at 56851e5, and its cause is unknown.
 
+Of the 100,000 seeds from 21100000, at `ac199180`, the candidate for 0.3.0, five failed. The run was not repeated after the fixes.
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 21106254, 21133047 | [A victim's notice hid freed bandwidth](bugs/preemption_notice_hides_freed_bandwidth.md), so the victim preempted needlessly | Fixed |
+| 21132812 | [The audit counts a periodic retry as pending work](bugs/audit_flags_retry_of_damped_tunnel.md) | Open |
+| 21195541 | [The checker joins a pause to a later cut](bugs/checker_joins_ended_pause_to_later_failure.md) | Open |
+| 21192443 | A write timed out without a fault that explains it | Open |
+
 ## Coverage
 
 2,500 seeds under ASan, UBSan and `_GLIBCXX_ASSERTIONS` found nothing, and ran 95% of the lines of `src/core`

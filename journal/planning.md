@@ -31,6 +31,7 @@ The margins are wide: `conduit-225` leaves 28 tunnels down, and 1,398 are at ris
 | Check, one run each | Sales above 0 | Failures | Wrong |
 | --- | --- | --- | --- |
 | `RandomSales`, three rules, 320 new seeds | 257 | Every one | 0 |
+| `RandomSales`, all rules and [the plans' new order](small-tunnels-first.md), 116 cases from seed 7000000 | 116 | Every one | 0 |
 | `sale_error`, three rules: `pomona-60` at 80%, 150% and with standbys; GEANT; Rocketfuel | 13 | 300 | 1, the last row above |
 | The same, `pomona-600` | 1 | 12 | 0 |
 | `sale_error`, all rules: the same without 150%, and Rocketfuel with another seed | 18 | 60 | 0 |
@@ -45,7 +46,7 @@ The head-end's preview decides ties. All failures are then checked again, except
 Each thread keeps one model and undoes a failure's changes, since a copy of 40,000 tunnels costs more than most failures. Landmarks are computed in advance, so no result depends on the threads.
 Random runs take 66% of a link's prediction, the ordered run 8% and the nominal one 3%. So a failure that is far from a sale gets no random runs.
 
-One run each, with 600 live routers or a backup, on 16 cores that also compiled. No quiet machine was timed, and the changes were not timed apart.
+One run each, with 600 live routers or a backup, on 16 cores that also compiled. The changes were not timed apart.
 
 | Command | Wall s | CPU s |
 | --- | --- | --- |
@@ -60,6 +61,9 @@ One run each, with 600 live routers or a backup, on 16 cores that also compiled.
 
 What stands in the way of `capacity`: its rounds are sequential, and each waits for one prediction of a large failure. It kept about 8 cores busy. On `-tight`, 168 failures have a shortage, and each also needs its prediction without the sale.
 Running the runs of one failure on several threads is not built.
+
+On 32 quiet cores, at `dd460e8b`, two quotes took 7.2 and 10.5 s, with 84 and 131 s of CPU time, and `plan` took 3.4 s. Spread evenly over the cores, the quotes would take 2.6 and 4.1 s; the sequential rounds are the rest.
+In a profile of one quote, the path search (`LabelSearch`) had 58% of the samples, and no other function over 3%.
 
 ## Standby paths
 
