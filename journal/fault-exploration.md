@@ -135,7 +135,7 @@ Of the 100,000 seeds from 21100000, at `ac199180`, the candidate for 0.3.0, five
 | 21106254, 21133047 | [A victim's notice hid freed bandwidth](bugs/preemption_notice_hides_freed_bandwidth.md), so the victim preempted needlessly | Fixed |
 | 21132812 | [The audit counts a periodic retry as pending work](bugs/audit_flags_retry_of_damped_tunnel.md) | Open |
 | 21195541 | [The checker joins a pause to a later cut](bugs/checker_joins_ended_pause_to_later_failure.md) | Open |
-| 21192443 | A write timed out without a fault that explains it | Open |
+| 21192443 | [The checker knew no cause for the timeout of a poll](bugs/checker_finds_no_cause_for_poll_timeout.md). A model that did not write the new excuse read it: it needs that one error, and a router that a failure of the last 2 s has cut off | Fixed |
 
 ## Coverage
 
