@@ -461,7 +461,7 @@ Other builds and labs shared the cores and the disk. `pomona-60` had 60 faults a
 | Network; restarts; lab directory | Build | `lab run` | The client |
 | --- | --- | --- | --- |
 | 60; after; disk | `96cb9b64` | No violation | One of P4, since the rule did not yet count a restart as a change |
-| 60; during; disk | `96cb9b64` | 456 violations, from finding 19 and from events that a restart just after a start hid from it | Findings 19 and 21 |
+| 60; during; disk | `96cb9b64` | 456 violations, from finding 19 and presumably from events that a restart just after a start hid from it | Findings 19 and 21 |
 | 600; none; disk | `96cb9b64` | Invalid, with 10,728 violations. The lab applied faults up to 8 s late, and took 59 s to restart all routers | Finding 22, and 43 long slices of up to 0.7 s. No lost write and no overbooked link. The late faults make its other rules weak |
 | 600; none; tmpfs | `96cb9b64` | Invalid: the commands of one flapping conduit queued for 2 s, and 7 adjacency ends were lost | 4 long slices of up to 0.27 s, in 199,578 downtimes |
 | 60; during; tmpfs | `b0e99edf`, `-O1` | One of P4, after a restart that it did not know | 18 outages that end early, in 28,420 downtimes. 14 are long slices, as was the one that we traced of the others |
@@ -469,7 +469,7 @@ Other builds and labs shared the cores and the disk. `pomona-60` had 60 faults a
 
 ### 19. A restart waited for the disk (fixed)
 
-One stall of the disk made three restarts time out, and 322 tunnels lost their paths. The old process synced its outage file three times after it had fallen silent. With each sync delayed by 0.8 s, a transit tunnel was down for 4 s.
+One stall of the disk made three restarts time out, and tunnels reported 322 failures. The old process synced its outage file three times after it had fallen silent. With each sync delayed by 0.8 s, a transit tunnel was down for 4 s.
 
 ### 20. The outage of a restart that timed out was too short (fixed)
 

@@ -3,7 +3,7 @@
 **Question.** Do the new features hold at ten times their usual size, refuse input past their limits, and stay level for 30 minutes?
 
 A model that had not written the code ran this on `96cb9b64`, optimized, unless a row says otherwise. Other builds and labs shared the machine and its disk, with load averages of 250 to 650, so each time is an upper bound
-from one run. The small cases use a ring of four routers on three cores. Each router and each command had a data segment of 1 GiB. A second client pinged the head-end every 5 ms, which shows a stall of its event loop.
+from one run. The small cases use a ring of four routers on three cores. There, each router and each command had a data segment of 1 GiB. A second client pinged the head-end every 5 ms, which shows a stall of its event loop.
 
 ## Ten times the size
 
@@ -15,7 +15,7 @@ from one run. The small cases use a ring of four routers on three cores. Each ro
 | The same | `router restart` of that head-end | It was silent for 1.5 s, and **10,701 tunnels switched over**, with outages of 1.9 s. The [known issue](bugs/large_head_end_restart_expires_evidence.md) had been seen only with 40,000 tunnels |
 | Forwarding streams | 0, 2, 20 and 240 clients while 20,000 such tunnels, unprotected, are repaired | The slowest ping took 182, 236, 340 and 859 ms, and 269 ms with 240 read-only clients. No other adjacency ended. 40 clients that never read cost no memory of note. A first attempt saved only 3,000 of its tunnels, while `lab cut` took 7 s; we assume a stalled disk, and did not trace it |
 | Change records | 200,000 at one head-end, with `max_change_bytes` at 16 MiB | Ready 0.5 s after a lost disk. One query takes 1.3 s and 200 MB. **32 at once killed the router**: finding 1 |
-| Tokens | 1,000; 10,000; 100,000 | **About 2.7, 44 and 400 ms for each request**: finding 2 |
+| Tokens | 1,000; 10,000; 100,000 | **A ping took 5, 89 and 807 ms**, in turn with those of the second client: finding 2 |
 | Stored outages | 1.6 million at one head-end, in 197 MiB, after finding 1's fix and at `-O1` | A customer's report takes 0.1 s, all tunnels' 0.5 s, and a link's 1.4 s. The router stays under 82 MB |
 
 **The monthly report** (target: 3 s). `pomona-600` ran on 16 cores with 40,000 tunnels. A script had inserted 25 outages for each into the routers' files, so that they held 1,040,000 with those of the restart. The files were in the page cache.
@@ -39,6 +39,6 @@ Tables of over 200 MB with 80,000 prefixes or 900 kB of customer in each row too
 ## Findings
 
 1. **Concurrent queries of records passed the API's memory limit (fixed).** The limit is checked when a request arrives, and a snapshot counts once it exists. Every older list is built at once, but records are read on another thread,
-   so all waiting queries had passed. A read-only token sufficed. The connection now checks again when the result arrives, and the router copies its changes for one query at a time. The same 32 queries peak at 462 MB, and 14 get 503.
+   so all waiting queries had passed. A read-only token sufficed. The connection now checks again when the result arrives, and the router copies its changes for one query at a time. The same 32 queries peak at 462 MB, and 15 get 503.
 2. **A request hashed its token once for each listed hash, and a token file had no limit (fixed).** Three million lines killed the router at a reload. A token is now one lookup of its hash: a ping takes 0.1 ms with 9,990 tokens,
    and their reload 32 ms. A file with over 10,000 values is refused.
