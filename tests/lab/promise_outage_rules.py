@@ -93,7 +93,7 @@ class OutageRules:
             exists_around = 0 < index < len(segments) - 1 and "deleted" not in (
                 segments[index - 1].state, segments[index + 1].state)
             if segment.state == "down":
-                yield segment.start, segment.start, segment.end, "its down event"
+                yield segment.start - self.record.max_slice_s, segment.start, segment.end, "its down event"
             elif segment.state == "dead" and exists_around:
                 delay_s = 0 if self.record.are_faults_armed else self.record.max_fault_delay_s
                 end = min(kill.end.latest for kill in self.list_kills(router)

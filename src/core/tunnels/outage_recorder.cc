@@ -241,6 +241,7 @@ void OutageRecorder::locate_failure(PendingOutage& outage, RecordCache& records)
         if (LinkId{loss.link()} == link && time <= outage.detection_time &&
             time + Duration(loss.detection_delay_us()) >= earliest_detection) {
           outage.link_failure_time = std::min(outage.link_failure_time, time - kWallClockTolerance);
+          outage.has_failed_link_report |= link == outage.failed_link;
           has_failed = true;
         }
       }
@@ -254,8 +255,11 @@ void OutageRecorder::locate_failure(PendingOutage& outage, RecordCache& records)
     outage.update.cause =
         is_failure_cause(outage.update.cause) ? ChangeCause::kLinkFailure : outage.update.cause;
   }
-  outage.start = std::max(
-      outage.up_since, outage.link_failure_time == kNever ? outage.evidence_time : outage.link_failure_time);
+  // The loss of another link may be later than the one that the notice has named.
+  const bool is_dated =
+      outage.failed_link ? outage.has_failed_link_report : outage.link_failure_time != kNever;
+  outage.start =
+      std::max(outage.up_since, std::min(outage.link_failure_time, is_dated ? kNever : outage.evidence_time));
 }
 
 }  // namespace pomona

@@ -51,6 +51,7 @@ class OutageRecorder : HeadEndPart {
     TimePoint link_failure_time = kNever;  // The earliest of a link of `route`, once a record has told it.
     TimePoint start;
     TimePoint end = kNever;
+    bool has_failed_link_report = false;  // `link_failure_time` includes a loss of `failed_link`.
     bool is_suspected = false;  // The tunnel left `route` without a notice, which may have been on its way.
     bool is_queued = false;
   };

@@ -94,6 +94,24 @@ TEST_F(OutageRecords, WrongClocksOfOtherRoutersDoNotShortenAnOutage) {
   EXPECT_GE(outage.start, cut_time - kMaxEvidenceAge);
 }
 
+TEST_F(OutageRecords, ReportOfALaterLossDoesNotDateAFailureThatHasNoReport) {
+  start_network({{.name = "ab", .delay = 50ms},
+                 {"bc"},
+                 {"cd"},
+                 {"de"},
+                 {.name = "ae", .metric = 1000, .delay = 100ms}});
+  add_tunnel("a/t", {.tail_end = "e", .bandwidth_mbps = 100, .constraints = {.explicit_hops = {{"b"}}}});
+  run_for(3s);
+  get_network().jump_wall_clock("b", 500ms);  // The losses that these routers list become implausible.
+  get_network().jump_wall_clock("c", 500ms);
+  const UnixTime cut_time = get_time();
+  cut_link("bc");
+  run_for(20ms);
+  cut_link("de");
+
+  EXPECT_LE(get_only_outage().start, cut_time);
+}
+
 TEST_F(OutageRecords, ClockStepDuringAnOutageKeepsItsLength) {
   start_diamond();
   cut_link("cd");
