@@ -467,6 +467,28 @@ Other builds and labs shared the cores and the disk. `pomona-60` had 60 faults a
 | 60; during; tmpfs | `b0e99edf`, `-O1` | One of P4, after a restart that it did not know | 18 outages that end early, in 28,420 downtimes. 14 are long slices, as was the one that we traced of the others |
 | 60, 90% full, with a drain; after; tmpfs | `9947ad91`, `-O1` | No violation | Finding 23 |
 
+### The release candidate
+
+`ac199180` ran `workload generate pomona-600 --keep-tunnels --protected 4000 --phases faults --faults 200 --seed 20400001`: 152 cuts, 29 pauses and 114 kills (67 return with an empty disk, 14 with an old one) in six rounds, and then a kill of all.
+The client had 24 writers, and shared the routers' cores. These are all runs, in their order. The steal time is that of 16 of the cores.
+
+| Cores; lab directory | Beside it | `lab run` | The client |
+| --- | --- | --- | --- |
+| 16; disk | Builds and tests at the lowest priority; load up to 341; 1 s stolen | **Invalid: 62,248 violations**, 55 lost adjacency ends, faults up to 21 s late | 5 late answers, up to 10.2 s. 41,838 failures without a fault, 64,334 `unconfirmed` outages, and 64 missed switchovers. 1,796 downtimes not covered, 126 of them even with a slice of 2 s |
+| 16; tmpfs | The same; load up to 334; 1 s | **Invalid: 33,161**, 105 ends, 12 s late | 7 late answers, up to 7.1 s. 21,548 failures without a fault, 28,454 `unconfirmed` outages, and 10 missed switchovers. 1,036 not covered, 22 with 2 s |
+| 16; tmpfs; **`96cb9b64`**, for comparison | The same; 213 s | **Invalid: 562,287**, 84 ends. 1,022 had been counted when the workload ended | Stopped after 500 s, without a verdict |
+| 16; tmpfs | No build on these cores; 0.4 s | **Aborted** after 1,464: the cores stayed saturated for 50 s from the fifth round, and three routers did not answer for 10 s | No verdict |
+| **26; disk** | Nothing; 0.3 s | **No violation**, and no adjacency lost without a fault. Faults at most 0.9 s late | **No violation** |
+
+In the last run the client made 128,212 calls, with 32,155 acknowledged writes, 75,169 change records, 7,676 switchovers and 41,916 label paths. Its slowest answer took 4.0 s, and no tunnel was up on a failed link for over 1.6 s.
+Outages covered 388,199 downtimes, counted for each failed link, and unknown periods the other 10,335. One of the 120,925 outages belonged to a path that its tunnel had just left.
+
+**So 16 cores do not carry this workload with its two checkers**, which is the [open bug](bugs/overload_collapses_network.md). The simulator, where work takes no time, ran the first three rounds without a violation, although the real runs had their
+first ones there. One run of the older build cannot show whether the candidate is better or worse. In the first two runs the client still found no lost write, overbooked link, wrong label, broken diversity or missing change record, and no tunnel up
+after 2 s. With faults that late, that deadline is a weak check, and `lab run` did report late down events. Each of the two ended with `router restart --all` under writes, in 136 and 101 s: no tunnel had an outage, and none of the workload's went down or moved.
+
+We traced 6 of the downtimes that stay uncovered with a slice of 2 s. Two are finding 24, one is finding 23, one is a long slice, and two were an error of the rule, which dated a down event at its slice's end.
+
 ### 19. A restart waited for the disk (fixed)
 
 One stall of the disk made three restarts time out, and tunnels reported 322 failures. The old process synced its outage file three times after it had fallen silent. With each sync delayed by 0.8 s, a transit tunnel was down for 4 s.
@@ -487,3 +509,8 @@ The tunnel was created 0.5 s before its head-end's crash, and deleted just after
 ### 23. A second failure can hide the first (open)
 
 [The bug's file](bugs/hidden_first_failure_shortens_outage.md) has it.
+
+### 24. A later loss dated an outage whose failed link had no report (fixed after the candidate)
+
+A repair finished 60 ms after its tail-end had died. That loss preceded the new path, so it did not match, and the outage started at a third failure, 100 to 140 ms late. If the link that the notice names has no matching loss, the outage
+now starts at the evidence. A repair's notice may name no link, and then finding 23 remains. A scenario with wrong clocks tests that code, and the race itself was not repeated. Only `pomona-60` was run again with this fix: neither checker found a violation, and the outages of link failures were 3% longer in all.

@@ -36,6 +36,25 @@ Each of these got a 400 or status 2 that names the field and its limit: 65 and 2
 `limit`, `cursor` and times out of range, five values of the new `[limits]`, and `--growth`, `--parallel`, `--protected` and `--month` out of range. The API took at most 120 ms.
 Tables of over 200 MB with 80,000 prefixes or 900 kB of customer in each row took 2.4 and 1.7 s. The limit of 524,288 labels was not reached.
 
+## The soak
+
+`ac199180` ran `pomona-60` for 30 minutes: 4,000 tunnels, 400 of them protected, 20 requests a second, and a conduit's cut every 20 s. Ten routers had a forwarding stream, and an `availability` report ran every minute.
+Two such labs shared three cores, one on the disk and one on tmpfs, beside builds at the lowest priority. The machine's load was 40 to 594, and 36 s were stolen from these cores, all in minutes 21 to 24.
+**Neither had a violation or lost an adjacency without a fault**, in 36,234 requests and 90 cuts each.
+
+| On the disk, at minute | 1 | 10 | 20 | 30 |
+| --- | --- | --- | --- | --- |
+| PSS of a router, mean and largest, MB | 4.35; 7.3 | 5.64; 9.1 | 5.90; 9.2 | 5.92; 9.4 |
+| Saved requests and changes; outages, MB a router | 1.17; 0.33 | 1.22; 1.20 | 1.28; 1.27 | 1.33; 1.32 |
+| Descriptors; threads of all 60 | 2,346; 360 | 2,313; 360 | 2,317; 360 | 2,306; 360 |
+| A request, p50 and p99, ms | p99 44 | 7.3; 47 | 6.6; 42 | 5.7; 46 |
+| The report, s | 0.19 | 0.22 | 0.52 | 0.44 |
+
+The worst minute's p99 was 210 ms. The p99 of a cut had a median of 36 ms, and was at most 111 ms. On tmpfs, memory and files were within 0.02 MB on average, and the p99 was 41 and 43 ms at minutes 10 and 30.
+The files grow with the records, far below their limits, so the run does not show the levels that those set.
+
+An earlier trial of 20 minutes, at `-O1` and beside the stress cases, had 9 violations: replicas were unresponsive for some seconds, at about the time at which the shared disk stalled.
+
 ## Findings
 
 1. **Concurrent queries of records passed the API's memory limit (fixed).** The limit is checked when a request arrives, and a snapshot counts once it exists. Every older list is built at once, but records are read on another thread,
