@@ -514,3 +514,8 @@ The tunnel was created 0.5 s before its head-end's crash, and deleted just after
 
 A repair finished 60 ms after its tail-end had died. That loss preceded the new path, so it did not match, and the outage started at a third failure, 100 to 140 ms late. If the link that the notice names has no matching loss, the outage
 now starts at the evidence. A repair's notice may name no link, and then finding 23 remains. A scenario with wrong clocks tests that code, and the race itself was not repeated. Only `pomona-60` was run again with this fix: neither checker found a violation, and the outages of link failures were 3% longer in all.
+
+### 25. A report lost part of an outage of a tunnel that was deleted just before a crash (fixed after the candidate)
+
+The client's test on six routers failed once, and then 3 of 16 runs did the same on three saturated cores. The tunnel's service ended at the last heartbeat, although the file had a later outage of it. So `availability` had 1.2 s where `outages` had 2.7.
+The service now lasts until that outage's end. In another of those runs a fault preceded the client's first snapshot, which the rule now allows. The next 16 runs had no violation.

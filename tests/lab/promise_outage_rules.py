@@ -154,6 +154,9 @@ class OutageRules:
         for (router, name), outages in self.outages.items():
             segments = self.list_segments(router, name)
             possible = list(self.list_possible_downtime(segments, MAX_SILENT_LEAD_S))
+            # The streams start with the workload, so an early fault can precede a tunnel's first state.
+            first_states = self.record.tunnel_states.get((router, name), ())[:1]
+            possible += [(-math.inf, state.time) for state in first_states if state.cause != "request"]
             on_failed_paths = list(self.list_possible_downtime(segments, 0))
             for outage in outages:
                 self.figures[f"outages_with_cause_{outage['cause']}"] += 1

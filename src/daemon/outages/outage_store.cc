@@ -332,7 +332,11 @@ void OutageStore::finish_pass(UnixTime recorded_until) {
   // The first pass mentions every tunnel, and every outage that lasts.
   const std::int64_t end = to_unix_us(session_->down_since);
   for (const auto& [name, period] : std::exchange(session_->inherited_periods, {})) {
-    run_sql("UPDATE tunnels SET end = max(start, ?) WHERE id = ?", {end, period.id});
+    // The file is ahead of its heartbeat, so the tunnel may have a later outage.
+    const std::int64_t last_outage_end =
+        query_integer("SELECT max(end) FROM outages WHERE name = ? AND end < ?", {name, kOpenEnd});
+    run_sql("UPDATE tunnels SET end = max(start, ?) WHERE id = ?",
+            {std::max(end, last_outage_end), period.id});
   }
   for (const auto& [name, id] : std::exchange(session_->inherited_outages, {})) {
     run_sql("UPDATE outages SET end = max(start, ?) WHERE id = ?", {end, id});

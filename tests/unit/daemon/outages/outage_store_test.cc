@@ -305,6 +305,15 @@ TEST_F(OutageStoreTest, TunnelThatARestartDoesNotLoadEndsAtTheLastHeartbeat) {
   EXPECT_THAT(read_times(), ElementsAre(100s, 0s, 0s));
 }
 
+TEST_F(OutageStoreTest, TunnelThatARestartDoesNotLoadKeepsAnOutageAfterTheLastHeartbeat) {
+  advance_time(1s);
+  ASSERT_TRUE(store->write_batch({.now = now, .outages = {make_outage(500ms)}}, limits));
+  advance_time(60s);
+  start_process({});
+
+  EXPECT_THAT(read_times(), ElementsAre(101s, 500ms, 0s));
+}
+
 TEST_F(OutageStoreTest, PagesListOutagesWithEqualEndsOnce) {
   write_pass({.outages = {make_outage(1ms), make_outage(2ms), make_outage(3ms)}});
 
