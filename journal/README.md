@@ -118,5 +118,6 @@ Each entry records a design decision: the problem, the options with their number
 | [protocol-details](protocol-details.md) | Which thresholds and special cases do the protocol's pages leave out? |
 | [release-changes](release-changes.md) | What did each release change, in full? |
 | [review](review.md) | Do the libraries behave as the code assumes? |
+| [release-checks](release-checks.md) | Do earlier bugs stay fixed, and do upgrades, packets, mutations and a fresh clone work? |
 | [release-review](release-review.md) | Do Open vSwitch, OpenSSL and systemd behave as 0.3.0 assumes, and does its design hold? |
 | [check-review](check-review.md) | Did a check, a test or a guarantee become weaker? |
