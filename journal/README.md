@@ -110,6 +110,7 @@ Each entry records a design decision: the problem, the options with their number
 | [baseline](baseline.md) | How fast was the first complete version? |
 | [peers](peers.md) | How does Pomona compare with FRR and BIRD? |
 | [failure-matrix](failure-matrix.md) | How is any failure measured at any moment, and how fast is 0.2.1? |
+| [release-figures](release-figures.md) | Which runs are behind the figures of 0.3.0? |
 | [measurement-check](measurement-check.md) | Does the lab flatter a figure? |
 | [promise-check](promise-check.md) | Does an independent client see the promises kept? |
 | [stress-test](stress-test.md) | Do the features of 0.3.0 hold at ten times their size, past their limits, and for 30 minutes? |
