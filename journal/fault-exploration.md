@@ -135,9 +135,9 @@ Of the 100,000 seeds from 21100000, at `ac199180`, the candidate for 0.3.0, five
 | 21106254, 21133047 | [A victim's notice hid freed bandwidth](bugs/preemption_notice_hides_freed_bandwidth.md), so the victim preempted needlessly | Fixed |
 | 21132812 | [The audit counts a periodic retry as pending work](bugs/audit_flags_retry_of_damped_tunnel.md) | Open |
 | 21195541 | [The checker joins a pause to a later cut](bugs/checker_joins_ended_pause_to_later_failure.md) | Open |
-| 21192443 | [The checker knew no cause for the timeout of a poll](bugs/checker_finds_no_cause_for_poll_timeout.md). A model that did not write the new excuse read it: it needs that one error, and a router that a failure of the last 2 s has cut off | Fixed |
+| 21192443 | [A write timed out without a fault that explains it](bugs/write_times_out_without_explained_cause.md) | Open |
 
-After those fixes, at `c13e46f9`, the 100,000 seeds from 21300000 took 7 minutes on 32 cores. Four failed, and all are open:
+At `c13e46f9`, which had that fix and an excuse for 21192443 that was later reverted, the 100,000 seeds from 21300000 took 7 minutes on 32 cores. Four failed, and all are open:
 21341530 and 21365002 [lose an adjacency](bugs/sudden_queue_expires_lease.md), 21394185 has [an unexplained timeout](bugs/write_times_out_without_explained_cause.md),
 and in 21396732 a link is again cut while one of its routers is paused.
 

@@ -38,8 +38,7 @@ void CauseChecker::handle_reply(UnixTime time, const ClientReply& reply, const D
   if (reply.error != ErrorCode::kNotReady && !call.is_queued && period.last_down_time < call.sent &&
       last_overload_time_ < call.sent && !exemptions_.may_fail_write(head_end, call.sent) &&
       !exemptions_.has_lacked_feedback(head_end, call.sent) && !has_met_impaired_link(call) &&
-      !may_lack_confirmation(call, reply) && !may_poll_unreachable_router(time, period.head_end, reply) &&
-      !has_displaced_partner(call, reply, diverse_pairs) &&
+      !may_lack_confirmation(call, reply) && !has_displaced_partner(call, reply, diverse_pairs) &&
       !may_lose_new_path(call.tunnel, kLowestPriority)) {
     log_.add_violation(
         kSavedRequests,
@@ -268,24 +267,6 @@ bool CauseChecker::may_lack_confirmation(const OpenCall& call, const ClientReply
     }
   }
   return false;
-}
-
-// Whether `reply` names a topology poll, and a failure that `head_end` need not know at `time` has cut a
-// router off. The poll asks every router of the database.
-bool CauseChecker::may_poll_unreachable_router(UnixTime time, RouterIndex head_end,
-                                               const ClientReply& reply) const {
-  if (!reply.reason.ends_with("not all routers have confirmed which links are up")) {
-    return false;
-  }
-  const auto count_unreachable_routers = [&](bool includes_recent_failures) {
-    const auto is_usable = [&](DirectionIndex direction) {
-      const MirroredLink& link = mirror_.get_link(get_link_index(direction));
-      return link.is_live || (includes_recent_failures && link.last_failure + kRerouteDeadline >= time);
-    };
-    return std::ranges::count(compute_distances(graph_, {&head_end, 1}, Weight::kMetric, is_usable),
-                              kUnreachable);
-  };
-  return count_unreachable_routers(false) > count_unreachable_routers(true);
 }
 
 // A refusal promises that nothing has changed, so a request whose partner cannot move back gets a timeout.

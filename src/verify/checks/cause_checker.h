@@ -67,8 +67,6 @@ class CauseChecker {
   [[nodiscard]] std::set<DirectionIndex> list_write_directions(TunnelId tunnel) const;
   [[nodiscard]] bool has_met_impaired_link(const OpenCall& call) const;
   [[nodiscard]] bool may_lack_confirmation(const OpenCall& call, const ClientReply& reply) const;
-  [[nodiscard]] bool may_poll_unreachable_router(UnixTime time, RouterIndex head_end,
-                                                 const ClientReply& reply) const;
   [[nodiscard]] bool has_displaced_partner(const OpenCall& call, const ClientReply& reply,
                                            const DiversePairs& diverse_pairs) const;
   [[nodiscard]] bool may_have_failed(DirectionIndex direction, UnixTime since) const;

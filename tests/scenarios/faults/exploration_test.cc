@@ -49,11 +49,6 @@ TEST(Exploration, RefusalIsConfirmedOverSuspectedLinks) {
   EXPECT_THAT(explore_seed(4'089'595), testing::IsEmpty());
 }
 
-// For 5 s, each silent failure in a ring hides the previous one from a head-end, whose polls therefore fail.
-TEST(Exploration, HiddenFailuresExplainTheTimeoutOfAPoll) {
-  EXPECT_THAT(explore_seed(21'192'443), testing::IsEmpty());
-}
-
 // The tunnel's restoration waits for a victim on the only link that its request can use.
 TEST(Exploration, OwnClaimDoesNotRefuseARequest) {
   EXPECT_THAT(explore_seed(19'837'619), testing::IsEmpty());

@@ -577,23 +577,6 @@ TEST_F(HistoryTest, FindsATimeoutAndAnAlarmWithoutAFault) {
                                             is_violation("liveness", "b raised the alarm")));
 }
 
-TEST_F(HistoryTest, OnlyARecentlyUnreachableRouterExplainsTheTimeoutOfAPoll) {
-  const auto is_explained = [&](const std::string& message) {
-    const std::size_t violation_count = log.get_total_count();
-    add_item(make_client_reply(send_put(100), make_error(ErrorCode::kTimeout, message)));
-    return log.get_total_count() == violation_count;
-  };
-  const std::string message = "no path is known, but not all routers have confirmed which links are up";
-  EXPECT_FALSE(is_explained(message));
-  cut_link("bd");
-  EXPECT_FALSE(is_explained(message));
-  cut_link("cd");
-  EXPECT_TRUE(is_explained(message));
-  EXPECT_FALSE(is_explained("another cause"));
-  now += kRerouteDeadline;
-  EXPECT_FALSE(is_explained(message));
-}
-
 TEST_F(HistoryTest, OnlyAPartnersMoveDuringTheCallExplainsATimeoutThatNamesIt) {
   const auto move_tunnel = [&](const std::string& name, const std::string& link) {
     set_reservation(link, 100, name);
