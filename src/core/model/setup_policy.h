@@ -7,6 +7,9 @@
 
 namespace pomona {
 
+// The longest wait for the answer to a Path without victims, and for evidence of a completed setup or repair.
+inline constexpr Duration kMaxSignalingTime = std::chrono::seconds(60);
+
 enum class SetupKind : std::uint8_t {
   kRestoration,     // A saved tunnel is down.
   kStart,           // The same, because its head-end has started.
@@ -58,7 +61,6 @@ enum class FailureAction : std::uint8_t {
   kRefuse,  // At the request's deadline, once the link owners have confirmed the obstacles.
   kSave,    // At the request's deadline, the tunnel is saved and down.
   kKeepPath,
-  kTakeDown,
   kConfirmTakeDown,  // Once the partners have settled, and the link owners have confirmed the obstacles.
 };
 
@@ -90,7 +92,7 @@ inline constexpr auto kSetupPolicies = [] {
       {Class::kRequest, Cause::kRequest, kPreempt, true, kSavedPath, kSave, kLateRetry, kNoExpiry},
       {Class::kMove, Cause::kConstraintViolation, kUnreserved, true, kLastAttempt, kConfirmTakeDown,
        kNoDetour, kAfterRetries},
-      {Class::kMove, Cause::kUnconfirmed, kUnreserved, false, kLastAttempt, kTakeDown},
+      {Class::kMove, Cause::kUnconfirmed, kUnreserved, false, kLastAttempt, kKeepPath},
       {Class::kMove, Cause::kCapacityChange, kUnreserved, false, kNoDrains, kKeepPath},
       {Class::kMove, Cause::kDrain, kUnreserved, false, kFewerDrains, kKeepPath},
       {Class::kMove, Cause::kDiversity, kSuggestion, false, kNoDrains, kKeepPath, kNoDetour, kAfterTimeout,

@@ -235,7 +235,8 @@ void EvidenceTable::handle_ages(LinkId out_link, std::span<const std::uint32_t> 
     Entry& entry = entries_[label];
     entry.confirmed_at =
         std::max(entry.confirmed_at, compute_confirmation_time(echoed_at, age & kUnconfirmedAgeMs));
-    if (entry.is_expired || (!old_route_evidence_.empty() && old_route_evidence_.contains(label))) {
+    if ((entry.is_expired || (!old_route_evidence_.empty() && has_unreported_repair(label))) &&
+        entry.confirmed_at + kMaxEvidenceAge > echoed_at) {
       change_time_ = TimePoint::min();
     }
   }

@@ -37,6 +37,7 @@ class EvidenceTable {
   // Succeeds once, when the evidence for the new route of a watched hop is recent enough to report it.
   // Returns the time of the last evidence for the old route.
   std::optional<TimePoint> take_repair(Label label, TimePoint now);
+  [[nodiscard]] bool has_unreported_repair(Label label) const { return old_route_evidence_.contains(label); }
   void set_limit(Label label, const AgeLimit& limit);
   // Like set_limit, for a hop that may be listed on `in_link`. A lower limit can make a keepalive due at
   // once.

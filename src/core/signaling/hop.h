@@ -37,6 +37,9 @@ namespace upstream {
 
 struct HeadEnd {
   bool is_repair_planned = false;  // Of the latest RepairResv, whose report may wait for newer evidence.
+  std::unique_ptr<ResvMessage> unconfirmed_resv;  // It arrived with expired evidence, and waits for newer.
+  TimePoint stalled_evidence;  // The expired evidence, which has not advanced since `stall_start`.
+  TimePoint stall_start;
 };
 
 struct Bound {

@@ -106,9 +106,43 @@ void Signaling::fill_batch(LinkId link, wire::SignalingBatch& batch, std::size_t
 void Signaling::report_evidence_changes() {
   repair_.report_repairs();
   for (const auto [label, is_confirmed] : evidence_.take_changes(context_.now.monotonic)) {
-    lifecycle_.send_to_head_end(EvidenceMessage{hops_.find_by_label(label)->path.lsp, is_confirmed,
-                                                evidence_.get_evidence_time(label)});
+    Hop& hop = *hops_.find_by_label(label);
+    restart_stall(hop.path.lsp);
+    if (const auto resv = std::move(hop.find_state<upstream::HeadEnd>()->unconfirmed_resv);
+        resv && is_confirmed) {
+      lifecycle_.send_to_head_end(std::move(*resv));
+    } else {
+      lifecycle_.send_to_head_end(
+          EvidenceMessage{hop.path.lsp, is_confirmed, evidence_.get_evidence_time(label)});
+    }
   }
+}
+
+TimePoint Signaling::update_stall_start(LspId lsp) {
+  Hop* hop = hops_.find_at_head_end(lsp);
+  if (hop == nullptr) {
+    return context_.now.monotonic;  // Its PathErr is queued.
+  }
+  const auto& state = *hop->find_state<upstream::HeadEnd>();
+  if (evidence_.get_evidence_time(hop->in_label) != state.stalled_evidence) {
+    restart_stall(lsp);
+  }
+  return state.stall_start;
+}
+
+void Signaling::restart_stall(LspId lsp) {
+  if (Hop* hop = hops_.find_at_head_end(lsp)) {
+    auto& state = *hop->find_state<upstream::HeadEnd>();
+    state.stalled_evidence = evidence_.get_evidence_time(hop->in_label);
+    state.stall_start = context_.now.monotonic;
+  }
+}
+
+bool Signaling::awaits_evidence(LspId lsp) const {
+  const Hop* hop = hops_.find(lsp);
+  const auto* state = hop == nullptr ? nullptr : hop->find_state<upstream::HeadEnd>();
+  return state != nullptr && hop->has_state<downstream::Bound>() &&
+         (state->unconfirmed_resv != nullptr || evidence_.has_unreported_repair(hop->in_label));
 }
 
 void Signaling::fill_status(StatusView& status) const {
@@ -282,10 +316,12 @@ void Signaling::pass_resv(Hop& hop, ResvMessage resv) {
   hop.path.victims = std::vector<TunnelId>();
   resv.label = hop.in_label;
   resv.is_restoration = hop.path.is_restoration;
-  if (hop.has_state<upstream::HeadEnd>() && !evidence_.start_watching(hop.in_label, context_.now.monotonic)) {
-    lifecycle_.send_to_head_end(EvidenceMessage{hop.path.lsp, false});
+  auto* head_end = hop.find_state<upstream::HeadEnd>();
+  if (head_end != nullptr && !evidence_.start_watching(hop.in_label, context_.now.monotonic)) {
+    head_end->unconfirmed_resv = std::make_unique<ResvMessage>(std::move(resv));
+  } else {
+    lifecycle_.send_upstream(hop, std::move(resv));
   }
-  lifecycle_.send_upstream(hop, std::move(resv));
 }
 
 void Signaling::resume_waiting_hops() {

@@ -84,6 +84,12 @@ class Signaling {
 
   // Tells the head-end of each LSP whose evidence has expired or returned.
   void report_evidence_changes();
+  // For an LSP of this head-end whose evidence has expired: returns since when it has not advanced. Evidence
+  // for a broken path never passes the time of the loss, whereas late evidence keeps advancing.
+  TimePoint update_stall_start(LspId lsp);
+  void restart_stall(LspId lsp);
+  // Whether a Resv or a RepairResv has completed `lsp`, and its report waits for newer evidence.
+  [[nodiscard]] bool awaits_evidence(LspId lsp) const;
   [[nodiscard]] EvidenceTable& get_evidence() { return evidence_; }
 
   // Restart calls, in signaling_handover.cc. Lower limits make the routers downstream send fresher evidence.

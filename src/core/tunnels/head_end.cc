@@ -347,7 +347,7 @@ void HeadEnd::handle_message(const EvidenceMessage& evidence) {
     return;
   }
   if (role == LspRole::kActive && !evidence.is_confirmed && !has_recent_repair() &&
-      is_repair_overdue(*tunnel, context_.now.monotonic)) {
+      is_repair_overdue(*tunnel, context_.now.monotonic) && !signaling_.awaits_evidence(evidence.lsp)) {
     fail_repair(*tunnel);
   } else if (role == LspRole::kActive && !evidence.is_confirmed && lifecycle_.can_switch(*tunnel)) {
     lifecycle_.switch_from_unconfirmed(*tunnel, evidence.evidence_time);
@@ -442,6 +442,8 @@ void HeadEnd::expire_repairs() {
     if ((tunnel->is_up() || has_recent_repair()) && now < last_deadline) {
       update_suspicion(*tunnel);
       repair_deadlines_.emplace(last_deadline, tunnel->id);
+    } else if (now < last_deadline + kMaxSignalingTime && signaling_.awaits_evidence(tunnel->active->id)) {
+      repair_deadlines_.emplace(now + kMaxEvidenceAge, tunnel->id);
     } else if (tunnel->is_up() && std::ranges::all_of(tunnel->active->edges, is_usable)) {
       lifecycle_.cancel_repair(*tunnel);  // The evidence is newer than the record.
       update_suspicion(*tunnel);

@@ -59,8 +59,10 @@ void MoveScheduler::schedule_replacement(const Tunnel& tunnel) {
 }
 
 TimePoint MoveScheduler::get_replacement_time(const Tunnel& tunnel) const {
-  const auto* unconfirmed = tunnel.state.find<tunnel_state::Unconfirmed>();
-  return unconfirmed == nullptr ? kNever : unconfirmed->since + get_lease_timers(settings_.timers).hold_time;
+  return tunnel.state.find<tunnel_state::Unconfirmed>() == nullptr
+             ? kNever
+             : signaling_.update_stall_start(tunnel.active->id) +
+                   get_lease_timers(settings_.timers).hold_time;
 }
 
 void MoveScheduler::finish_move(SetupResult result) {
@@ -87,8 +89,8 @@ void MoveScheduler::finish_move(SetupResult result) {
         tunnel.standby ? std::exchange(tunnel.standby->reroute_lsp, std::nullopt) : std::nullopt);
   } else if (move.kind == SetupKind::kStandbyBuild) {
     standby_builder_.handle_build_failed(move);
-  } else if (policy.failure_action == FailureAction::kTakeDown) {
-    lifecycle_.take_down(tunnel, {policy.cause, *tunnel.state.make_reason()});
+  } else if (move.kind == SetupKind::kReplacement) {
+    signaling_.restart_stall(tunnel.active->id);  // The LSP may only be late, so it stays.
   } else if (policy.failure_action == FailureAction::kConfirmTakeDown &&
              !selector_.meets_own_constraints(tunnel)) {
     lifecycle_.take_down(tunnel, {policy.cause, std::move(*result.reason)});
@@ -147,7 +149,11 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
   if (!is_on_drain) {
     tunnel.latest_drain_move = kNever;
   }
-  const bool needs_replacement = get_replacement_time(tunnel) <= get_now();
+  const TimePoint replacement_time = get_replacement_time(tunnel);
+  const bool needs_replacement = replacement_time <= get_now();
+  if (!needs_replacement && replacement_time != kNever) {
+    reviews_.deferred.emplace(replacement_time, tunnel.id);
+  }
   if (needs_replacement && !context_.overload.is_admitted(WorkClass::kMove)) {
     // The evidence is late for lack of CPU time, and replacements would take the rest of that time.
     reviews_.deferred.emplace(get_now() + get_lease_timers(settings_.timers).hold_time, tunnel.id);

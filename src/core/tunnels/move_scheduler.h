@@ -23,7 +23,7 @@ class MoveScheduler : HeadEndPart {
         lifecycle_(lifecycle),
         drain_mover_(part, setups, reviews, hold_down),
         reoptimizer_(part, setups, reviews, hold_down, selector),
-        standby_builder_(part, setups, reviews, hold_down, selector, lifecycle) {}
+        standby_builder_(part, signaling, setups, reviews, hold_down, selector, lifecycle) {}
 
   void handle_graph_changes(const GraphChanges& changes);
   void handle_move_request(Tunnel& tunnel, MoveRequest request);
@@ -31,7 +31,8 @@ class MoveScheduler : HeadEndPart {
   void schedule_cleanup(const Tunnel& tunnel, TimePoint loss_time) {
     reoptimizer_.schedule_cleanup(tunnel, loss_time);
   }
-  // A tunnel that stays unconfirmed for one hold time gets a new LSP, so no lost release leaves it down.
+  // A tunnel whose expired evidence stalls for one hold time gets a new LSP, so no lost release leaves it
+  // down.
   void schedule_replacement(const Tunnel& tunnel);
   void finish_move(SetupResult result);
 

@@ -278,7 +278,6 @@ std::optional<SetupResult> SetupEngine::handle_search_failure(Setup& setup) {
   bool is_waiting = true;
   switch (setup.get_policy().failure_action) {
     case FailureAction::kKeepPath:
-    case FailureAction::kTakeDown:
       return finish_setup(setup);
     case FailureAction::kConfirmTakeDown:
       is_waiting = await_busy_partners(setup) || await_ledger_reports(setup, LedgerQueryReason::kOutage);

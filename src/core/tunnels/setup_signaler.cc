@@ -6,11 +6,8 @@ namespace pomona {
 namespace {
 
 // No message is lost while its adjacencies live, so a setup without an answer is either a claim whose victims
-// do not leave, or is slowed by overloaded routers, to whose load a retry would add.
+// do not leave, or is slowed by late routers. A retry would then add to their load, and take just as long.
 constexpr Duration kClaimTimeout = std::chrono::seconds(2);  // For each link with victims.
-constexpr Duration kSetupTimeout = std::chrono::seconds(6);
-// Late routers each hold a message for their batching delay, so a retry would take just as long.
-constexpr Duration kMaxLateSetupTime = std::chrono::seconds(60);
 
 bool is_preempting(const Setup& setup) {
   const auto* state = std::get_if<setup_state::Signaling>(&setup.state);
@@ -74,7 +71,7 @@ bool SetupSignaler::send_next_path(Setup& setup) {
 // missed such links.
 Duration SetupSignaler::get_timeout(const Setup& setup, const SelectedPath& path) const {
   if (path.admission != ReserveMode::kPreempt) {
-    return kSetupTimeout;
+    return kMaxSignalingTime;
   }
   const BandwidthView& bandwidth = ted_.get_bandwidth();
   const auto claim_count = std::ranges::count_if(path.edges, [&](EdgeIndex edge) {
@@ -181,9 +178,9 @@ void SetupSignaler::record_path_error(Setup& setup, const PathErrMessage& error)
 }
 
 bool SetupSignaler::record_timeout(Setup& setup) {
-  if (!is_preempting(setup) && !context_.overload.allows_retransmission() &&
-      get_now() < setup.last_attempt + kMaxLateSetupTime) {
-    queue_.set_state(setup, setup.state, get_now() + kSetupTimeout);
+  if (const TimePoint end = setup.last_attempt + kMaxSignalingTime;
+      get_now() < end && signaling_.awaits_evidence(setup.lsp->id)) {
+    queue_.set_state(setup, setup.state, end);
     return false;
   }
   ++timeout_count_;

@@ -28,13 +28,15 @@ void StandbyBuilder::review_standby(Tunnel& tunnel) {
   }
   const Duration hold_time = get_lease_timers(settings_.timers).hold_time;
   const auto* unconfirmed = std::get_if<standby_state::Unconfirmed>(&tunnel.standby->state);
+  const TimePoint release_time =
+      unconfirmed == nullptr ? kNever : signaling_.update_stall_start(lsp->id) + hold_time;
   if (!selector_.is_permitted(tunnel, *lsp) ||
       assess_diversity(ted_.get_graph(), tunnel.active->edges, lsp->edges) != Diversity::kNode) {
     lifecycle_.handle_standby_lost(
         tunnel,
         {ReasonCode::kDiversity, "after a reconfiguration it breaks a constraint, or is not diverse"});
-  } else if (unconfirmed != nullptr && get_now() < unconfirmed->since + hold_time) {
-    reviews_.deferred.emplace(unconfirmed->since + hold_time, tunnel.id);
+  } else if (unconfirmed != nullptr && get_now() < release_time) {
+    reviews_.deferred.emplace(release_time, tunnel.id);
   } else if (unconfirmed != nullptr && !context_.overload.is_admitted(WorkClass::kMove)) {
     reviews_.deferred.emplace(get_now() + hold_time, tunnel.id);
   } else if (unconfirmed != nullptr) {

@@ -8,9 +8,10 @@ namespace pomona {
 
 class StandbyBuilder : HeadEndPart {
  public:
-  StandbyBuilder(const HeadEndPart& part, SetupQueue& setups, ReviewQueue& reviews,
+  StandbyBuilder(const HeadEndPart& part, Signaling& signaling, SetupQueue& setups, ReviewQueue& reviews,
                  const LinkUpHoldDown& hold_down, const PathSelector& selector, TunnelLifecycle& lifecycle)
       : HeadEndPart(part),
+        signaling_(signaling),
         setups_(setups),
         reviews_(reviews),
         hold_down_(hold_down),
@@ -18,7 +19,8 @@ class StandbyBuilder : HeadEndPart {
         lifecycle_(lifecycle) {}
 
   void handle_graph_changes(const GraphChanges& changes);
-  // Releases the standby of `tunnel` if it breaks a constraint, or has been unconfirmed for a hold time.
+  // Releases the standby of `tunnel` if it breaks a constraint, or its expired evidence stalls for a hold
+  // time.
   void review_standby(Tunnel& tunnel);
   // For an idle `tunnel`. Returns whether a build has started.
   bool start_due_build(Tunnel& tunnel);
@@ -28,6 +30,7 @@ class StandbyBuilder : HeadEndPart {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
+  Signaling& signaling_;
   SetupQueue& setups_;
   ReviewQueue& reviews_;
   const LinkUpHoldDown& hold_down_;

@@ -1,4 +1,5 @@
 // Promise P3 without any failure report: a head-end relies on the age of its evidence.
+#include "core/model/evidence_limits.h"
 #include "core/wire/frame.pb.h"
 #include "scenario.h"
 
@@ -21,12 +22,34 @@ class EvidenceTest : public Scenario {
 
   // Stops the evidence that `router` passes upstream, and nothing else.
   void drop_ages_of(const std::string& router) {
+    edit_frames_of(router, [](wire::Frame& frame) { frame.clear_lsp_ages(); });
+  }
+
+  // Makes all evidence that `router` passes upstream 2 s old, as late routers do.
+  void delay_evidence_of(const std::string& router) {
+    edit_frames_of(router, [](wire::Frame& frame) {
+      constexpr std::uint32_t kAgeMs = 2000;
+      for (std::uint32_t& age : *frame.mutable_lsp_ages()) {
+        age = (age & ~kUnconfirmedAgeMs) | kAgeMs;
+      }
+      if (frame.has_signaling()) {
+        for (wire::Resv& resv : *frame.mutable_signaling()->mutable_resvs()) {
+          resv.set_age_ms(kAgeMs);
+        }
+        for (wire::RepairResv& resv : *frame.mutable_signaling()->mutable_repair_resvs()) {
+          resv.set_age_ms(kAgeMs);
+        }
+      }
+    });
+  }
+
+  void edit_frames_of(const std::string& router, const std::function<void(wire::Frame&)>& edit) {
     allow_violations("lost its path by unconfirmed");
-    get_network().set_output_hook([router](const std::string& sender, Output& output) {
+    get_network().set_output_hook([router, edit](const std::string& sender, Output& output) {
       for (std::vector<LinkFrame>* frames : {&output.link_frames, &output.link_datagrams}) {
         for (LinkFrame& link_frame : *frames) {
           if (wire::Frame frame; sender == router && frame.ParseFromString(link_frame.bytes)) {
-            frame.clear_lsp_ages();
+            edit(frame);
             link_frame.bytes = frame.SerializeAsString();
           }
         }
@@ -123,6 +146,58 @@ TEST_F(EvidenceTest, TunnelThatStaysUnconfirmedGetsANewLsp) {
   EXPECT_TRUE(get_tunnel("a/t").is_up);
   EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 2);
   drop_ages_of("");
+}
+
+TEST_F(EvidenceTest, LateEvidenceThatAdvancesStartsNoReplacement) {
+  start_network(make_chain(3, 1ms));
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  delay_evidence_of("c");
+  run_for(20s);
+  EXPECT_EQ(get_tunnel("a/t").reason->code, ReasonCode::kUnconfirmed);
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 1);
+  drop_ages_of("");
+}
+
+TEST_F(EvidenceTest, FailedReplacementKeepsTheLsp) {
+  start_network(make_chain(3, 1ms));
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  edit_frames_of("c", [](wire::Frame& frame) {
+    frame.clear_lsp_ages();
+    if (frame.has_signaling()) {
+      frame.mutable_signaling()->clear_resvs();
+    }
+  });
+  run_for(70s);
+  EXPECT_EQ(get_status("a").counters.at("setup_timeouts"), 1);
+  drop_ages_of("");
+  run_for(450ms);
+  EXPECT_TRUE(get_tunnel("a/t").is_up);
+  EXPECT_EQ(get_down_count("a/t"), 1);
+}
+
+TEST_F(EvidenceTest, ResvWithExpiredEvidenceWaitsForNewerEvidence) {
+  start_network(make_chain(3, 1ms));
+  delay_evidence_of("c");
+  const PendingReply reply = submit_put("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  run_for(2s);
+  EXPECT_FALSE(reply->has_value());
+  drop_ages_of("");
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 1);
+}
+
+TEST_F(EvidenceTest, RepairWithExpiredEvidenceWaitsForNewerEvidence) {
+  start_network({{"ab"}, {"bc"}, {"bd"}, {"dc"}});
+  add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 100});
+  delay_evidence_of("d");
+  cut_link("bc");
+  run_for(8s);
+  EXPECT_FALSE(get_tunnel("a/t").is_up);
+  drop_ages_of("");
+  run_for(450ms);
+  EXPECT_EQ(get_path("a/t"), (LinkNames{"ab", "bd", "dc"}));
+  EXPECT_TRUE(get_tunnel("a/t").is_up);
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 1);
 }
 
 // The Path of the replacement is on the link that fails.

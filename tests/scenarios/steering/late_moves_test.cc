@@ -122,7 +122,7 @@ TEST_F(LateMoves, KeepTheirRateAtAnyPhaseOfTheKeepalives) {
   }
 }
 
-TEST_F(LateMoves, OutlastASetupTimeoutOnASlowDetour) {
+TEST_F(LateMoves, AreNotRepeatedOnASlowDetour) {
   start_with_tunnels();
   cut_link("bc");
   get_simulator().set_link_conditions("bc", {.rate_kbps = 160});
@@ -131,7 +131,7 @@ TEST_F(LateMoves, OutlastASetupTimeoutOnASlowDetour) {
   allow_violations("link_too_slow");
   submit_link_change([](LinkSettings& link) { link.srlgs = {"x"}; });
   run_for(30s);
-  EXPECT_GT(get_status("a").counters.at("setup_timeouts"), 0);
+  EXPECT_EQ(get_status("a").counters.at("setup_timeouts"), 0);
   EXPECT_EQ(get_link("bd").reserved_mbps, 0);
   EXPECT_EQ(count_down_events(), 0);
   get_simulator().set_link_conditions("bc", {});
