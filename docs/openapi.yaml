@@ -733,7 +733,9 @@ components:
         path: {type: array, maxItems: 255, items: {type: string}, description: The links to try first.}
         standby_path: {type: array, maxItems: 255, items: {type: string}, description: The same for the standby path.}
         moves_unchanged: {type: boolean, description: Moves a tunnel that is saved with the same fields to path.}
-        hold_down: {type: boolean, description: Saves the tunnel and keeps it down for 10 s.}
+        hold_down: {type: boolean, description: Saves the tunnel and keeps it down for 10 s. With path it does so for 4 s.}
+        hold_down_standby: {type: boolean, description: The same for only the standby path and standby_path.}
+        requires_free_path: {type: boolean, description: The write preempts nothing and is refused if it does not fit.}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
     NameList: {type: array, items: {$ref: "#/components/schemas/Name"}, maxItems: 64}
     Hex: {type: string, pattern: "^[0-9a-f]{16}$"}

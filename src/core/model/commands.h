@@ -23,9 +23,15 @@ struct RestoreOptions {
   // If true, the tunnel has no path for kHoldDownTime, or until a restore with `moves_unchanged`.
   std::optional<bool> hold_down;
   std::optional<std::vector<std::string>> standby_path;  // The links that a standby path tries first.
+  std::optional<bool> hold_down_standby;                 // Like `hold_down`, for only the standby path.
+  // If true, the write preempts nothing, and is refused if it has no path. With `standby_path`, it is also
+  // refused if the tunnel would lose its standby.
+  std::optional<bool> requires_free_path;
 };
 
 inline constexpr Duration kHoldDownTime = std::chrono::seconds(10);
+// Applies instead if the restore names the path to return to, which the other held tunnels must not take.
+inline constexpr Duration kShortHoldDownTime = std::chrono::seconds(4);
 
 struct PutTunnel {
   std::string name;

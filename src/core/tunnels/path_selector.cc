@@ -120,7 +120,7 @@ std::optional<Path> PathSelector::search_node_diverse_path(const Tunnel& tunnel,
 // A request searches before `preempt_from`, to learn how early it must query the owners.
 SearchCursor PathSelector::skip_to_preemption(const Setup& setup) const {
   const bool may_preempt =
-      setup.get_policy().admission == PathAdmission::kPreempt &&
+      setup.get_policy().admission == PathAdmission::kPreempt && !setup.requires_free_path &&
       setup.demand->spec.priority < kLowestPriority &&
       (setup.is_request() || setup.preempt_from <= get_now()) &&
       (table_.is_publishing() || setup.tunnel->revision <= table_.get_loaded_commit_index());
@@ -331,7 +331,7 @@ Selection PathSelector::explain_failure(const Setup& setup, std::size_t step_ind
                   fmt::format("the database has no router {}", setup.demand->spec.tail_end)};
   }
   query.add_diversity();
-  query.level = AdmissionLevel::kPreempt;
+  query.level = setup.requires_free_path ? AdmissionLevel::kUnreservedOnly : AdmissionLevel::kPreempt;
   query.allows_drained = setup.allows_drained();
   query.ignores_pending = setup.round.ignores_pending;
   if (setup.is_request() && needs_pair(setup)) {
@@ -481,7 +481,7 @@ bool PathSelector::can_never_fit(const Setup& setup) const {
 std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Setup& setup,
                                                             LedgerQueryReason query_reason) const {
   TunnelQuery query(*this, setup);
-  if (query_reason == LedgerQueryReason::kRefusal) {
+  if (query_reason == LedgerQueryReason::kRefusal && !setup.requires_free_path) {
     query.level = AdmissionLevel::kPreempt;
   } else if (query_reason == LedgerQueryReason::kDrainedPath) {
     query.allows_drained = query.allows_credited_drained = false;

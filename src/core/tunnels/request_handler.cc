@@ -26,6 +26,15 @@ bool holds_down(const std::optional<RestoreOptions>& restore) {
   return restore && restore->hold_down.value_or(false);
 }
 
+// The result is empty if `path` is too long to be a route.
+Route make_suggested_route(std::span<const std::string> path) {
+  Route route;
+  if (path.size() <= kMaxHopCount) {
+    std::ranges::transform(path, std::back_inserter(route), make_link_id);
+  }
+  return route;
+}
+
 std::optional<CommandError> find_revision_error(const TunnelWrite& write, const Tunnel* saved) {
   const auto expected = std::visit([](const auto& command) { return command.expected_revision; }, write);
   const std::uint64_t revision = saved == nullptr ? kNoRevision : saved->revision;
@@ -134,11 +143,8 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
                                                   TunnelSpec spec) {
   Tunnel* saved = table_.find_saved(name);
   if (saved != nullptr && saved->saved->spec == spec) {
-    if (holds_down(operation.restore)) {
-      lifecycle_.hold_down(*saved, /*is_changed=*/false);
-    } else if (operation.restore && operation.restore->moves_unchanged.value_or(false)) {
-      start_return_to_path(*saved, operation.restore->path);
-      start_return_to_standby_path(*saved, *operation.restore);
+    if (operation.restore) {
+      restore_unchanged_tunnel(*saved, *operation.restore);
     }
     return TunnelResult{.tunnel = table_.make_view(*saved, false)};
   }
@@ -174,17 +180,32 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
   return std::nullopt;
 }
 
-// The move of a tunnel that is up is optional: it takes only unreserved bandwidth on undrained links, and
-// tries no other path.
-void RequestHandler::start_return_to_path(Tunnel& tunnel, std::span<const std::string> path) {
-  if (path.size() > kMaxHopCount) {
+void RequestHandler::restore_unchanged_tunnel(Tunnel& tunnel, const RestoreOptions& restore) {
+  if (restore.hold_down.value_or(false)) {
+    lifecycle_.hold_down(tunnel, /*is_changed=*/false, make_suggested_route(restore.path));
+  } else if (restore.moves_unchanged.value_or(false)) {
+    start_return_to_path(tunnel, make_suggested_route(restore.path));
+  } else if (!restore.hold_down_standby.value_or(false)) {
     return;
   }
-  Route route;
-  std::ranges::transform(path, std::back_inserter(route), make_link_id);
+  start_return_to_standby_path(tunnel, restore);
+}
+
+// The move of a tunnel that is up is optional: it takes only unreserved bandwidth on undrained links, and
+// tries no other path.
+void RequestHandler::start_return_to_path(Tunnel& tunnel, Route route) {
   if (!tunnel.active) {
     lifecycle_.restart_restoration(tunnel, std::move(route));
-  } else if (!route.empty() && tunnel.is_up() && tunnel.is_idle() && route != tunnel.active->route) {
+    return;
+  }
+  if (route.empty() || !tunnel.is_up() || !tunnel.is_idle() || route == tunnel.active->route) {
+    return;
+  }
+  if (const Lsp* standby = tunnel.find_standby();
+      lifecycle_.can_switch(tunnel) && standby->route == route && ted_.count_drained(standby->edges) == 0) {
+    lifecycle_.switch_on_request(tunnel);
+    tunnel.standby->is_pinned = false;
+  } else {
     setups_.add_setup(tunnel, {.kind = SetupKind::kReturnMove, .suggested_route = std::move(route)});
   }
 }
@@ -193,11 +214,12 @@ void RequestHandler::start_return_to_standby_path(Tunnel& tunnel, const RestoreO
   if (!tunnel.is_protected()) {
     return;
   }
-  Route route;
-  if (restore.standby_path && restore.standby_path->size() <= kMaxHopCount) {
-    std::ranges::transform(*restore.standby_path, std::back_inserter(route), make_link_id);
+  Route route = restore.standby_path ? make_suggested_route(*restore.standby_path) : Route();
+  if (restore.hold_down_standby.value_or(false) && tunnel.active) {
+    lifecycle_.hold_down_standby(tunnel, std::move(route));
+  } else {
+    lifecycle_.suggest_standby_route(tunnel, std::move(route));
   }
-  lifecycle_.suggest_standby_route(tunnel, std::move(route));
 }
 
 void RequestHandler::start_setup(Operation& operation, Tunnel& tunnel) {
@@ -293,7 +315,7 @@ void RequestHandler::finish_setup(SetupResult result) {
     tunnel.uncommitted = std::make_unique<Lsp>(std::move(*setup.lsp));
     operation.trace = setup.trace;
   }
-  if (!tunnel.uncommitted && !operation.restore) {
+  if (!tunnel.uncommitted && (!operation.restore || setup.requires_free_path)) {
     if (operation.revision) {
       fail_committed_change(id, std::move(*result.reason));
     } else if (operation.victims.has_victims()) {
@@ -415,7 +437,7 @@ void RequestHandler::apply_change(TunnelId id) {
   tunnel.saved = operation.demand;
   tunnel.revision = *operation.revision;
   if (holds_down(operation.restore)) {
-    lifecycle_.hold_down(tunnel, /*is_changed=*/true);
+    lifecycle_.hold_down(tunnel, /*is_changed=*/true, make_suggested_route(operation.restore->path));
   } else if (!operation.needs_lsp) {
     lifecycle_.report_saved_change(tunnel, is_unchanged ? "a change without a path was reverted"
                                                         : "description, customer or prefixes changed");

@@ -109,7 +109,8 @@ class RequestHandler : HeadEndPart {
   [[nodiscard]] TimePoint get_victim_deadline(std::uint64_t number) const;
   void start_timeout(Operation& operation, TunnelId id);
   void start_return_to_standby_path(Tunnel& tunnel, const RestoreOptions& restore);
-  void start_return_to_path(Tunnel& tunnel, std::span<const std::string> path);
+  void start_return_to_path(Tunnel& tunnel, Route route);
+  void restore_unchanged_tunnel(Tunnel& tunnel, const RestoreOptions& restore);
   void start_setup(Operation& operation, Tunnel& tunnel);
   [[nodiscard]] std::optional<CommandError> find_confirmation_error(const Tunnel& tunnel) const;
   void save_request(Operation& operation, const Tunnel& tunnel, Duration max_write_delay = {});

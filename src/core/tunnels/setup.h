@@ -68,7 +68,8 @@ struct SetupGoal {
   std::vector<LinkId> links_to_avoid;  // In both directions, because they are being removed.
   std::optional<LspId> swap_lsp;       // For a partner's move that is activated together with that LSP.
   bool is_preview = false;
-  bool moves_standby = false;  // The active path changes only if that is the way to a pair.
+  bool requires_free_path = false;  // See RestoreOptions.
+  bool moves_standby = false;       // The active path changes only if that is the way to a pair.
 
   [[nodiscard]] const SetupPolicy& get_policy() const { return get_setup_policy(kind); }
   [[nodiscard]] bool is_restoration() const { return get_policy().work_class == WorkClass::kRestoration; }

@@ -20,6 +20,9 @@ std::shared_ptr<const Demand> make_demand(RouterId head_end, TunnelSpec spec) {
 SetupGoal make_request_goal(const Tunnel* tunnel, std::shared_ptr<const Demand> demand,
                             const std::optional<RestoreOptions>& restore) {
   SetupGoal goal{restore ? SetupKind::kBackupRequest : SetupKind::kRequest, std::move(demand)};
+  goal.requires_free_path = restore && restore->requires_free_path.value_or(false);
+  goal.moves_standby = goal.requires_free_path && restore->standby_path && tunnel != nullptr &&
+                       tunnel->find_standby() != nullptr;
   if (restore && !restore->path.empty()) {
     std::ranges::transform(restore->path, std::back_inserter(goal.suggested_route), make_link_id);
   } else if (tunnel != nullptr && tunnel->active &&

@@ -231,11 +231,12 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, LspLoss loss, LastPath last_path
   }
 }
 
-void TunnelLifecycle::hold_down(Tunnel& tunnel, bool is_changed) {
+void TunnelLifecycle::hold_down(Tunnel& tunnel, bool is_changed, Route route) {
   if (is_changed || tunnel.active) {
     take_down(tunnel, {ChangeCause::kRequest, {ReasonCode::kHeldDown, "a restore holds the tunnel down"}});
   }
-  restart_restoration(tunnel, {}, get_now() + kHoldDownTime);
+  const TimePoint end_time = get_now() + (route.empty() ? kHoldDownTime : kShortHoldDownTime);
+  restart_restoration(tunnel, std::move(route), end_time);
 }
 
 void TunnelLifecycle::restart_restoration(Tunnel& tunnel, Route route, TimePoint search_from) {

@@ -58,8 +58,9 @@ class TunnelLifecycle : HeadEndPart {
   void set_confirmed(Tunnel& tunnel, bool is_confirmed, TimePoint evidence_time = TimePoint::min());
   // Reports the tunnel down, releases its path and starts its restoration.
   void take_down(Tunnel& tunnel, LspLoss loss);
-  // Like take_down, but the restoration starts after kHoldDownTime. For a down tunnel, it restarts that time.
-  void hold_down(Tunnel& tunnel, bool is_changed);
+  // Like take_down, but the restoration starts after a hold-down time, and tries `route` first. For a down
+  // tunnel, it restarts that time.
+  void hold_down(Tunnel& tunnel, bool is_changed, Route route);
   // For a down tunnel: replaces its restoration with one that first tries `route`, at `search_from`.
   void restart_restoration(Tunnel& tunnel, Route route, TimePoint search_from = TimePoint::min());
   // Like take_down. If many tunnels lose their LSPs at once, only their views change now, and their events,
@@ -73,6 +74,7 @@ class TunnelLifecycle : HeadEndPart {
   // Without a route, its build waits for the other tunnels of the backup.
   void suggest_standby_route(Tunnel& tunnel, Route route);
   // These require an active LSP.
+  void hold_down_standby(Tunnel& tunnel, Route route);
   void activate_standby(Tunnel& tunnel, Lsp lsp, const SetupTrace& trace);
   void handle_standby_lost(Tunnel& tunnel, Reason reason);
   // The evidence for the standby LSP has expired or returned.

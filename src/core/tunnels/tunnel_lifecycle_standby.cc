@@ -11,6 +11,11 @@ constexpr Duration kRebuildDelay = std::chrono::milliseconds(250);
 
 constexpr Duration kBackupBuildDelay = std::chrono::seconds(5);
 
+bool is_held_down(const Standby& standby) {
+  const auto* missing = std::get_if<standby_state::Missing>(&standby.state);
+  return missing != nullptr && missing->reason.code == ReasonCode::kHeldDown;
+}
+
 }  // namespace
 
 void TunnelLifecycle::update_standby(Tunnel& tunnel, std::optional<Lsp> standby, ChangeCause cause) {
@@ -18,6 +23,8 @@ void TunnelLifecycle::update_standby(Tunnel& tunnel, std::optional<Lsp> standby,
     release_standby(tunnel);
     tunnel.standby->state = standby_state::Ready{std::move(*standby)};
     tunnel.standby->suggested_route.clear();
+  } else if (is_held_down(*tunnel.standby)) {
+    return;
   }
   const Lsp* lsp = tunnel.find_standby();
   if (lsp == nullptr || needs_new_lsp(lsp->demand->spec, tunnel.saved->spec) ||
@@ -58,10 +65,27 @@ void TunnelLifecycle::report_standby_change(Tunnel& tunnel, std::string message,
 void TunnelLifecycle::suggest_standby_route(Tunnel& tunnel, Route route) {
   Standby& standby = tunnel.get_or_add_standby();
   if (auto* missing = std::get_if<standby_state::Missing>(&standby.state)) {
+    if (is_held_down(standby)) {
+      *missing = {};
+    }
     missing->build_time = get_now() + (route.empty() ? kBackupBuildDelay : Duration{});
   }
   standby.suggested_route = std::move(route);
   reviews_.due.insert(tunnel.id);
+}
+
+void TunnelLifecycle::hold_down_standby(Tunnel& tunnel, Route route) {
+  if (tunnel.reroute && tunnel.reroute->moves_standby) {
+    engine_.cancel_setup(tunnel.reroute.get());
+  }
+  const bool had_standby = tunnel.find_standby() != nullptr;
+  const Reason reason{ReasonCode::kHeldDown, "a restore holds the standby path down"};
+  release_standby(tunnel, {reason, get_now() + (route.empty() ? kHoldDownTime : kShortHoldDownTime)});
+  tunnel.standby->suggested_route = std::move(route);
+  reviews_.due.insert(tunnel.id);
+  if (had_standby) {
+    report_standby_change(tunnel, "standby path lost: " + reason.message);
+  }
 }
 
 void TunnelLifecycle::activate_standby(Tunnel& tunnel, Lsp lsp, const SetupTrace& trace) {

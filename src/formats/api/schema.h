@@ -43,6 +43,8 @@ void visit_fields(auto& fields, Is<RestoreOptions> auto& restore) {
   fields.add_if_set("standby_path", restore.standby_path);
   fields.add_if_set("moves_unchanged", restore.moves_unchanged);
   fields.add_if_set("hold_down", restore.hold_down);
+  fields.add_if_set("hold_down_standby", restore.hold_down_standby);
+  fields.add_if_set("requires_free_path", restore.requires_free_path);
   fields.refuse_unknown_fields();
 }
 

@@ -17,6 +17,7 @@ void CauseChecker::handle_call(UnixTime time, const ClientCall& call) {
   WritePeriod& period =
       write_periods_.try_emplace(id, WritePeriod{call.head_end, call.name, time}).first->second;
   period.has_hold_down_call = period.has_hold_down_call || call.holds_down;
+  period.has_standby_hold_down_call = period.has_standby_hold_down_call || call.holds_down_standby;
   open_calls_[call.number] = {id, time, period.open_call_count++ > 0};
 }
 
@@ -69,7 +70,10 @@ void CauseChecker::handle_tunnel_event(UnixTime time, RouterIndex router, const 
     return;
   }
   const MirroredTunnel* tunnel = mirror_.find_tunnel(id);
-  if (tunnel != nullptr && !tunnel->standby_path.empty() && event.standby_path.empty()) {
+  const auto period = write_periods_.find(id);
+  const bool is_standby_held =
+      !is_down && period != write_periods_.end() && period->second.has_standby_hold_down_call;
+  if (tunnel != nullptr && !tunnel->standby_path.empty() && event.standby_path.empty() && !is_standby_held) {
     check_standby_loss(time, *tunnel, event);
   }
   const bool is_outage = mirror_.is_outage(id, event);

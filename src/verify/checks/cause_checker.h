@@ -42,6 +42,7 @@ class CauseChecker {
     std::size_t open_call_count = 0;
     bool has_unknown_outcome = false;
     bool has_hold_down_call = false;
+    bool has_standby_hold_down_call = false;
     UnixTime last_down_time;
     std::set<DirectionIndex> changed_directions;  // Where its reservation has changed since `start`.
   };

@@ -5,9 +5,13 @@ namespace pomona::verify {
 std::optional<ClientCall> make_client_call(std::uint64_t number, RouterIndex head_end,
                                            const Command& command) {
   if (const auto* put = std::get_if<PutTunnel>(&command)) {
-    return ClientCall{number,    head_end,
-                      put->name, std::make_shared<const TunnelSpec>(put->spec),
-                      nullptr,   put->restore && put->restore->hold_down.value_or(false)};
+    return ClientCall{number,
+                      head_end,
+                      put->name,
+                      std::make_shared<const TunnelSpec>(put->spec),
+                      nullptr,
+                      put->restore && put->restore->hold_down.value_or(false),
+                      put->restore && put->restore->hold_down_standby.value_or(false)};
   }
   if (const auto* patch = std::get_if<PatchTunnel>(&command)) {
     return ClientCall{number, head_end, patch->name, nullptr,

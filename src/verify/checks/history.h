@@ -33,6 +33,7 @@ struct ClientCall {
   std::shared_ptr<const TunnelSpec> spec;
   std::shared_ptr<const TunnelPatch> patch;
   bool holds_down = false;  // The call asks for the tunnel to be down: see RestoreOptions::hold_down.
+  bool holds_down_standby = false;
 };
 
 struct ClientReply {
