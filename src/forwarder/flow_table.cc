@@ -33,6 +33,12 @@ openflow::MacAddress make_tunnel_tag(const TunnelName& tunnel) {
   return tag;
 }
 
+openflow::FlowKey make_prefix_key(openflow::PortNumber host_port, Ipv4Prefix prefix) {
+  return {kPrefixTable,
+          static_cast<std::uint16_t>(kMinPrefixPriority + prefix.length),
+          {.in_port = host_port, .destination = prefix}};
+}
+
 FlowChange make_lease_flow(std::chrono::seconds duration) {
   return {.table = kLeaseTable,
           .priority = 1,
@@ -60,7 +66,10 @@ void FlowTable::set_entry(ForwardingEntry entry) {
 
 void FlowTable::remove_entry(const ForwardingEntry& entry, TimePoint now) {
   if (entry.in_label != 0) {
-    linger_ends_.try_emplace({entry.in_label, make_tunnel_tag(entry.tunnel)}, now + kEntryLingerTime);
+    const LabelKey key{entry.in_label, make_tunnel_tag(entry.tunnel)};
+    if (linger_ends_.try_emplace(key, now + kEntryLingerTime).second) {
+      linger_queue_.emplace_back(now + kEntryLingerTime, key);
+    }
   } else if (const auto node = tunnel_entries_.extract(entry.tunnel)) {
     changed_tunnels_.insert(node.key());
     index_prefixes(node.mapped(), false);
@@ -84,14 +93,16 @@ void FlowTable::replace_entries(std::vector<ForwardingEntry> entries, TimePoint 
   }
 }
 
-void FlowTable::expire_entries(TimePoint now) {
-  for (auto lingering = linger_ends_.begin(); lingering != linger_ends_.end();) {
-    if (lingering->second <= now) {
-      label_entries_.erase(lingering->first);
-      changed_labels_.insert(lingering->first);
-      lingering = linger_ends_.erase(lingering);
-    } else {
-      ++lingering;
+void FlowTable::expire_entries(TimePoint now, std::size_t max_count) {
+  for (; max_count > 0 && !linger_queue_.empty() && linger_queue_.front().first <= now;
+       linger_queue_.pop_front()) {
+    const auto& [end, key] = linger_queue_.front();
+    if (const auto lingering = linger_ends_.find(key);
+        lingering != linger_ends_.end() && lingering->second == end) {
+      linger_ends_.erase(lingering);
+      label_entries_.erase(key);
+      changed_labels_.insert(key);
+      --max_count;
     }
   }
 }
@@ -119,8 +130,7 @@ std::vector<FlowChange> FlowTable::take_changes(const PortNumbers& ports, bool i
     insert_keys(tunnel_entries_, changed_tunnels_);
     insert_keys(tunnels_by_prefix_, changed_prefixes_);
     // The first replaces the default flow of a standalone bridge, which would flood once the lease has ended.
-    // Its removal shows that the switch has cleared its tables, as a change of fail_mode does.
-    changes = {{.table = kLeaseTable, .instructions = Instructions{}, .reports_removal = true},
+    changes = {{.table = kLeaseTable, .instructions = Instructions{}},
                {kPrefixTable, 0, {}, Instructions{.next_table = kLabelTable}}};
     if (host_port) {  // A host must not choose a label.
       changes.push_back({kPrefixTable, 1, {.in_port = host_port}, Instructions{}});
@@ -142,13 +152,29 @@ std::vector<FlowChange> FlowTable::take_changes(const PortNumbers& ports, bool i
   }
   for (const Ipv4Prefix prefix : std::exchange(changed_prefixes_, {})) {
     if (host_port) {
-      changes.push_back({kPrefixTable,
-                         static_cast<std::uint16_t>(kMinPrefixPriority + prefix.length),
-                         {.in_port = host_port, .destination = prefix},
-                         make_prefix_instructions(prefix)});
+      const auto [table, priority, match] = make_prefix_key(*host_port, prefix);
+      changes.push_back({table, priority, match, make_prefix_instructions(prefix)});
     }
   }
   return changes;
+}
+
+const std::set<std::string>& FlowTable::update_missing_ports(const PortNumbers& ports) {
+  std::erase_if(missing_ports_, [&](const std::string& name) {
+    const auto uses_port = [&](const auto& element) { return get_port_name(element.second) == name; };
+    return ports.contains(name) ||
+           (name != options_.host_port && std::ranges::none_of(tunnel_entries_, uses_port) &&
+            std::ranges::none_of(label_entries_, uses_port));
+  });
+  return missing_ports_;
+}
+
+const std::string& FlowTable::get_port_name(const ForwardingEntry& entry) const {
+  if (entry.action == ForwardingAction::kPop) {
+    return options_.host_port;
+  }
+  const auto port = options_.ports_by_link.find(entry.out_link);
+  return port == options_.ports_by_link.end() ? entry.out_link : port->second;
 }
 
 std::optional<openflow::PortNumber> FlowTable::find_port(const PortNumbers& ports, const std::string& name) {
@@ -166,25 +192,22 @@ std::optional<Instructions> FlowTable::make_instructions(const ForwardingEntry& 
     case ForwardingAction::kDrop:
       return std::nullopt;
     case ForwardingAction::kPop:
-      instructions = {.destination_mac = options_.host_mac,
-                      .pops_label = true,
-                      .out_port = find_port(ports, options_.host_port)};
+      instructions = {.destination_mac = options_.host_mac, .pops_label = true};
       break;
     case ForwardingAction::kPush:
+      instructions = {.source_mac = make_tunnel_tag(entry.tunnel), .pushed_label = entry.out_label};
+      break;
     case ForwardingAction::kSwap:
-      instructions =
-          entry.action == ForwardingAction::kPush
-              ? Instructions{.source_mac = make_tunnel_tag(entry.tunnel), .pushed_label = entry.out_label}
-              : Instructions{.swapped_label = entry.out_label};
-      const auto port = options_.ports_by_link.find(entry.out_link);
-      instructions.out_port =
-          find_port(ports, port == options_.ports_by_link.end() ? entry.out_link : port->second);
+      instructions = {.swapped_label = entry.out_label};
       break;
   }
+  instructions.out_port = find_port(ports, get_port_name(entry));
   return instructions.out_port ? std::optional(instructions) : std::nullopt;
 }
 
-// Of several tunnels with one prefix, the first by name that has a path gets the traffic.
+// Of several tunnels with one prefix, the first by name that has a path gets the traffic. A tunnel without
+// one has no flow in the tunnel table, which drops its traffic. So a failure changes no flow of a single
+// prefix.
 std::optional<Instructions> FlowTable::make_prefix_instructions(Ipv4Prefix prefix) const {
   const auto tunnels = tunnels_by_prefix_.find(prefix);
   if (tunnels == tunnels_by_prefix_.end()) {
@@ -193,9 +216,9 @@ std::optional<Instructions> FlowTable::make_prefix_instructions(Ipv4Prefix prefi
   const auto tunnel = std::ranges::find_if(tunnels->second, [this](const TunnelName& name) {
     return tunnel_entries_.at(name).action == ForwardingAction::kPush;
   });
-  return tunnel == tunnels->second.end()
-             ? Instructions{}
-             : Instructions{.metadata = make_metadata(*tunnel), .next_table = kTunnelTable};
+  return Instructions{
+      .metadata = make_metadata(tunnel == tunnels->second.end() ? *tunnels->second.begin() : *tunnel),
+      .next_table = kTunnelTable};
 }
 
 }  // namespace pomona

@@ -8,6 +8,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -19,6 +20,9 @@ inline constexpr std::uint8_t kLeaseTable = 0;
 inline constexpr std::uint8_t kPrefixTable = 1;
 inline constexpr std::uint8_t kTunnelTable = 2;  // Matches the TunnelId in the metadata.
 inline constexpr std::uint8_t kLabelTable = 3;
+// The forwarder leaves a flow of the prefix table alone if it has this cookie, which is "probe" in ASCII, and
+// a timeout. `lab ping` selects its tunnel with one.
+inline constexpr std::uint64_t kProbeCookie = 0x70726f6265;
 
 struct BridgeOptions {
   std::string host_port;                             // Where traffic enters and leaves the tunnels.
@@ -37,17 +41,18 @@ class FlowTable {
   void remove_entry(const ForwardingEntry& entry, TimePoint now);
   // Changes only the entries that differ.
   void replace_entries(std::vector<ForwardingEntry> entries, TimePoint now);
-  void expire_entries(TimePoint now);
+  void expire_entries(TimePoint now, std::size_t max_count = SIZE_MAX);
 
   // Returns what has changed since the last call, or every flow. An entry whose port is missing has no flow.
   [[nodiscard]] std::vector<openflow::FlowChange> take_changes(const PortNumbers& ports, bool includes_all);
-  // Returns the ports that take_changes has missed since the last call.
-  [[nodiscard]] std::set<std::string> take_missing_ports() { return std::exchange(missing_ports_, {}); }
+  // Returns the ports that take_changes has missed, and that an entry still needs.
+  [[nodiscard]] const std::set<std::string>& update_missing_ports(const PortNumbers& ports);
 
  private:
   using LabelKey = std::pair<Label, openflow::MacAddress>;  // With the tunnel's tag.
 
   void index_prefixes(const ForwardingEntry& entry, bool is_present);
+  [[nodiscard]] const std::string& get_port_name(const ForwardingEntry& entry) const;
   std::optional<openflow::PortNumber> find_port(const PortNumbers& ports, const std::string& name);
   std::optional<openflow::Instructions> make_instructions(const ForwardingEntry& entry,
                                                           const PortNumbers& ports);
@@ -56,6 +61,7 @@ class FlowTable {
   BridgeOptions options_;
   absl::btree_map<LabelKey, ForwardingEntry> label_entries_;
   absl::btree_map<LabelKey, TimePoint> linger_ends_;
+  std::deque<std::pair<TimePoint, LabelKey>> linger_queue_;  // Also of entries that have returned.
   std::map<TunnelName, ForwardingEntry> tunnel_entries_;
   std::map<Ipv4Prefix, std::set<TunnelName>> tunnels_by_prefix_;  // No set is empty.
 
@@ -69,6 +75,8 @@ class FlowTable {
 // that has lost its stored label range can assign a label that a stale switch still sends for another tunnel.
 // The tag makes its switch drop those frames.
 openflow::MacAddress make_tunnel_tag(const TunnelName& tunnel);
+
+openflow::FlowKey make_prefix_key(openflow::PortNumber host_port, Ipv4Prefix prefix);
 
 // The flow that lets packets pass for `duration`, which is positive.
 openflow::FlowChange make_lease_flow(std::chrono::seconds duration);

@@ -17,21 +17,21 @@ TimePoint read_steady_clock() {
 
 Forwarder::Forwarder(boost::asio::io_context& io, ForwarderOptions options)
     : options_(std::move(options)),
-      flows_(options_.bridge),
+      programmer_(options_.bridge),
       retry_timer_(io),
       tick_timer_(io),
       switch_(io, options_.socket_path,
-              {.on_flows_stale =
+              {.on_connected =
                    [this] {
-                     needs_all_flows_ = true;
+                     programmer_.handle_connected();
                      program_switch();
                    },
-               .on_committed = [this] { handle_commit(); },
-               .on_failed =
-                   [this](const std::string& message) {
-                     programmed_.reset();
-                     log_change(last_switch_message_, fmt::format("{}: {}", options_.socket_path, message));
-                   }}) {
+               .on_message =
+                   [this](const openflow::Message& message) {
+                     return programmer_.handle_message(message, read_steady_clock());
+                   },
+               .on_input_handled = [this] { program_switch(); },
+               .on_failed = [this](const std::string& message) { handle_switch_failure(message); }}) {
   read_table();
   run_tick();
 }
@@ -46,6 +46,9 @@ void Forwarder::read_table() {
     return;
   }
   client_ = std::move(*client);
+  if (options_.router.empty()) {
+    options_.router = client_->get_router_names().front();
+  }
   client_->send_call(options_.router, make_forwarding_call(),
                      [this, request_time = read_steady_clock()](ApiResult<ForwardingView> table) {
                        table ? follow_table(std::move(*table), request_time)
@@ -59,10 +62,10 @@ void Forwarder::follow_table(ForwardingView table, TimePoint request_time) {
   is_following_ = true;
   mirrored_ = {table.boot_id, table.version};
   last_event_number_ = table.last_number;
-  confirmation_time_ = request_time;
   next_confirmation_time_ = request_time + kConfirmationInterval;
-  needs_lease_ = true;
-  flows_.replace_entries(std::move(table.entries), read_steady_clock());
+  programmer_.get_table().replace_entries(std::move(table.entries), read_steady_clock());
+  programmer_.set_version(*mirrored_);
+  programmer_.confirm_table(request_time);
   client_->follow_events(options_.router, make_event_query(), {}, [this](ApiResult<EventPage> page) {
     if (apply_page(std::move(page))) {
       program_switch();
@@ -72,7 +75,9 @@ void Forwarder::follow_table(ForwardingView table, TimePoint request_time) {
 }
 
 void Forwarder::lose_router(const std::string& message, Duration retry_delay) {
-  log_change(last_router_message_, fmt::format("cannot follow {}: {}", options_.router, message));
+  log_change(
+      last_router_message_,
+      fmt::format("cannot follow {}: {}", options_.router.empty() ? "the router" : options_.router, message));
   is_following_ = false;
   retry_timer_.expires_after(retry_delay);
   retry_timer_.async_wait([this](const boost::system::error_code& error) {
@@ -94,14 +99,16 @@ bool Forwarder::apply_page(ApiResult<EventPage> page) {
   if (!is_following_) {
     return false;
   }
+  FlowTable& flows = programmer_.get_table();
   for (RecordedEvent& recorded : page->events) {
     if (auto* event = std::get_if<ForwardingEvent>(&recorded.event);
         event != nullptr && event->version > mirrored_->version) {
       mirrored_->version = event->version;
-      event->is_removed ? flows_.remove_entry(event->entry, read_steady_clock())
-                        : flows_.set_entry(std::move(event->entry));
+      event->is_removed ? flows.remove_entry(event->entry, read_steady_clock())
+                        : flows.set_entry(std::move(event->entry));
     }
   }
+  programmer_.set_version(*mirrored_);
   last_event_number_ = std::max(last_event_number_, page->last_number);
   return true;
 }
@@ -113,8 +120,7 @@ void Forwarder::confirm_mirror() {
   client_->send_call(options_.router, make_events_call(make_event_query()),
                      [this, request_time](ApiResult<EventPage> page) {
                        if (apply_page(std::move(page))) {
-                         confirmation_time_ = std::max(confirmation_time_, request_time);
-                         needs_lease_ = true;
+                         programmer_.confirm_table(request_time);
                          program_switch();
                        }
                      });
@@ -125,8 +131,13 @@ void Forwarder::run_tick() {
   if (is_following_ && next_confirmation_time_ <= now) {
     confirm_mirror();
   }
-  flows_.expire_entries(now);
   program_switch();
+  if (std::string error = programmer_.find_error(); !error.empty()) {
+    set_switch_error(std::move(error));
+  }
+  if (const std::size_t count = programmer_.take_foreign_change_count(); count > 0) {
+    options_.write_log(fmt::format("correcting {} flows that another program has changed", count));
+  }
   tick_timer_.expires_after(kTickInterval);
   tick_timer_.async_wait([this](const boost::system::error_code& error) {
     if (!error) {
@@ -135,50 +146,35 @@ void Forwarder::run_tick() {
   });
 }
 
-// The changes that arrive during one commit share the next.
+// The changes that arrive during one round share the next.
 void Forwarder::program_switch() {
-  if (!mirrored_ || !switch_.is_idle()) {
-    return;
-  }
-  const bool replaces_all = std::exchange(needs_all_flows_, false);
-  std::vector<openflow::FlowChange> changes = flows_.take_changes(switch_.get_ports(), replaces_all);
-  const auto lease_time =
-      std::chrono::floor<std::chrono::seconds>(confirmation_time_ + kSwitchLeaseTime - read_steady_clock());
-  if ((std::exchange(needs_lease_, false) || replaces_all) && lease_time.count() > 0) {
-    changes.push_back(make_lease_flow(lease_time));
-  }
-  if (replaces_all) {
-    logged_missing_ports_.clear();
-  }
-  for (const std::string& port : flows_.take_missing_ports()) {
-    if (logged_missing_ports_.insert(port).second) {
-      options_.write_log(fmt::format("the bridge has no port {}, so its traffic is dropped", port));
-    }
-  }
-  if (changes.empty()) {
-    programmed_ = mirrored_;
-    send_acknowledgment();
-  } else {
-    committing_ = mirrored_;
-    switch_.commit_bundle(changes, replaces_all);
+  switch_.write_bytes(programmer_.take_output(read_steady_clock()));
+  send_acknowledgment();
+  if (programmer_.take_verification()) {
+    set_switch_error(programmer_.find_error());
   }
 }
 
-void Forwarder::handle_commit() {
-  log_change(last_switch_message_, fmt::format("{} is programmed", options_.socket_path));
-  programmed_ = committing_;
-  send_acknowledgment();
-  program_switch();
+void Forwarder::handle_switch_failure(const std::string& message) {
+  programmer_.handle_disconnected();
+  set_switch_error(message);
+}
+
+// `error` is empty after a verification that found none.
+void Forwarder::set_switch_error(std::string error) {
+  log_change(last_switch_message_, error.empty() ? fmt::format("{} is programmed", options_.socket_path)
+                                                 : fmt::format("{}: {}", options_.socket_path, error));
 }
 
 // After a failure, the next tick tries again.
 void Forwarder::send_acknowledgment() {
-  if (!is_following_ || is_acknowledging_ || !programmed_ || programmed_ == acknowledged_ ||
-      programmed_->boot_id != mirrored_->boot_id) {
+  const std::optional<AcknowledgeForwarding> programmed = programmer_.get_programmed_version();
+  if (!is_following_ || is_acknowledging_ || !programmed || programmed == acknowledged_ ||
+      programmed->boot_id != mirrored_->boot_id) {
     return;
   }
   is_acknowledging_ = true;
-  client_->submit_command(options_.router, *programmed_, [this, sent = *programmed_](const Reply& reply) {
+  client_->submit_command(options_.router, *programmed, [this, sent = *programmed](const Reply& reply) {
     is_acknowledging_ = false;
     if (reply) {
       acknowledged_ = sent;

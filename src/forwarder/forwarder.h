@@ -4,11 +4,12 @@
 
 #include "client/api_client.h"
 #include "forwarder/switch_connection.h"
+#include "forwarder/switch_programmer.h"
 
 namespace pomona {
 
 struct ForwarderOptions {
-  std::string router;
+  std::string router;  // If it is empty, the first client names it.
   std::string socket_path;
   BridgeOptions bridge;
   // Called for each attempt to read the table, so a new token or address takes effect.
@@ -29,36 +30,30 @@ class Forwarder {
   void confirm_mirror();
   void run_tick();
   void program_switch();
-  void handle_commit();
+  void handle_switch_failure(const std::string& message);
+  void set_switch_error(std::string error);
   void send_acknowledgment();
   // Logs `message` unless it is the latest one about the same peer.
   void log_change(std::string& last_message, std::string message) const;
   [[nodiscard]] EventQuery make_event_query() const;
 
   ForwarderOptions options_;
-  FlowTable flows_;
+  SwitchProgrammer programmer_;
   boost::asio::steady_timer retry_timer_;
   boost::asio::steady_timer tick_timer_;
 
   std::unique_ptr<ApiClient> client_;
   bool is_following_ = false;
   std::uint64_t last_event_number_ = 0;
-  // The versions of the table that the mirror has, that the switch is given and has, and that the router
-  // knows of.
+  // The versions of the table that the mirror has, and that the router knows to be programmed.
   std::optional<AcknowledgeForwarding> mirrored_;
-  std::optional<AcknowledgeForwarding> committing_;
-  std::optional<AcknowledgeForwarding> programmed_;
   std::optional<AcknowledgeForwarding> acknowledged_;
   bool is_acknowledging_ = false;
 
-  TimePoint confirmation_time_;  // The mirror has every change until this time.
   TimePoint next_confirmation_time_;
-  bool needs_lease_ = false;
-  bool needs_all_flows_ = true;
 
   std::string last_router_message_;
   std::string last_switch_message_;
-  std::set<std::string> logged_missing_ports_;
   SwitchConnection switch_;
 };
 

@@ -3,14 +3,12 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
-#include "core/model/overloaded.h"
-
 namespace pomona {
 namespace {
 
 constexpr Duration kReconnectDelay = std::chrono::milliseconds(100);
-// A switch that refuses a flow is likely to refuse it again.
-constexpr Duration kDelayAfterSwitchError = std::chrono::seconds(1);
+// An error that the switch has caused twice in a row is likely to recur.
+constexpr Duration kDelayAfterRepeatedError = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -33,17 +31,14 @@ void SwitchConnection::connect_socket() {
   input_.clear();
   queued_output_.clear();
   sent_output_.clear();
-  ports_.clear();
   socket_.async_connect(endpoint_, guard_handler([this] {
-                          state_ = State::kListingPorts;
-                          write_bytes(openflow::encode_greeting());
+                          handlers_.on_connected();
                           read_messages();
                         }));
 }
 
 void SwitchConnection::close_socket(const std::string& message, Duration retry_delay) {
   ++connection_number_;
-  state_ = State::kDisconnected;
   socket_.close();
   retry_timer_.expires_after(retry_delay);
   retry_timer_.async_wait(guard_handler([this] { connect_socket(); }));
@@ -51,21 +46,34 @@ void SwitchConnection::close_socket(const std::string& message, Duration retry_d
 }
 
 void SwitchConnection::read_messages() {
-  const auto handle_input = [this] {
-    std::string_view input = input_;
-    auto message = openflow::take_message(input);
-    for (; message && *message; message = openflow::take_message(input)) {
-      handle_message(**message);
+  async_read(
+      socket_, boost::asio::dynamic_buffer(input_), boost::asio::transfer_at_least(1), guard_handler([this] {
+        if (const auto result = handle_input()) {
+          handlers_.on_input_handled();
+          read_messages();
+        } else {
+          const auto now = std::chrono::steady_clock::now();
+          const bool is_repeated = now < std::exchange(error_time_, now) + 2 * kDelayAfterRepeatedError;
+          close_socket(result.error(), is_repeated ? kDelayAfterRepeatedError : Duration{});
+        }
+      }));
+}
+
+tl::expected<void, std::string> SwitchConnection::handle_input() {
+  std::string_view input = input_;
+  while (true) {
+    const auto message = openflow::take_message(input);
+    if (!message) {
+      return tl::unexpected(message.error());
     }
-    if (message) {
+    if (!*message) {
       input_.erase(0, input_.size() - input.size());
-      read_messages();
-    } else {
-      close_socket(message.error(), kDelayAfterSwitchError);
+      return {};
     }
-  };
-  async_read(socket_, boost::asio::dynamic_buffer(input_), boost::asio::transfer_at_least(1),
-             guard_handler(handle_input));
+    if (auto result = handlers_.on_message(**message); !result) {
+      return result;
+    }
+  }
 }
 
 void SwitchConnection::write_bytes(std::string_view bytes) {
@@ -76,48 +84,6 @@ void SwitchConnection::write_bytes(std::string_view bytes) {
                   sent_output_.clear();
                   write_bytes({});
                 }));
-  }
-}
-
-void SwitchConnection::commit_bundle(std::span<const openflow::FlowChange> changes, bool replaces_all) {
-  state_ = State::kCommitting;
-  write_bytes(openflow::encode_bundle(changes, replaces_all));
-}
-
-void SwitchConnection::handle_message(const openflow::Message& message) {
-  std::visit(Overloaded{[](const openflow::IgnoredMessage& /*message*/) {},
-                        [this](const openflow::EchoRequest& request) {
-                          write_bytes(openflow::encode_echo_reply(request.transaction_id, request.payload));
-                        },
-                        [this](const openflow::PortList& list) {
-                          for (const openflow::Port& port : list.ports) {
-                            ports_[port.name] = port.number;
-                          }
-                          if (list.is_last && state_ == State::kListingPorts) {
-                            state_ = State::kIdle;
-                            handlers_.on_flows_stale();
-                          }
-                        },
-                        [this](const openflow::PortStatus& status) { update_port(status); },
-                        [this](const openflow::FlowRemoved& /*message*/) { handlers_.on_flows_stale(); },
-                        [this](const openflow::BundleCommitted& /*message*/) {
-                          if (state_ == State::kCommitting) {
-                            state_ = State::kIdle;
-                            handlers_.on_committed();
-                          }
-                        }},
-             message);
-}
-
-// A port that only goes down or up keeps its flows.
-void SwitchConnection::update_port(const openflow::PortStatus& status) {
-  const PortNumbers old_ports = ports_;
-  std::erase_if(ports_, [&](const auto& port) { return port.second == status.port.number; });
-  if (!status.is_deleted) {
-    ports_[status.port.name] = status.port.number;
-  }
-  if (ports_ != old_ports) {
-    handlers_.on_flows_stale();
   }
 }
 

@@ -76,14 +76,19 @@ def list_switch_processes(lab, subdirectory=""):
     return processes
 
 
+def find_process(lab, router, argument):
+    """Return the ID and the command line of the process of a router's switch that has `argument`."""
+    item, = [item for item in list_switch_processes(lab, f"switches/{router}").items() if argument in item[1]]
+    return item
+
+
 @pytest.fixture
 def restart_process(lab):
     """A function that kills a program of a router's switch, runs an action, and starts it again."""
     replacements = []
 
     def restart(router, argument, run_action=lambda: None, prefix=(), suffix=()):
-        (process_id, command), = [item for item in list_switch_processes(lab, f"switches/{router}").items()
-                                  if argument in item[1]]
+        process_id, command = find_process(lab, router, argument)
         environment = dict(entry.split("=", 1) for entry in
                            Path(f"/proc/{process_id}/environ").read_text().split("\0")[:-1])
         os.kill(process_id, signal.SIGKILL)
@@ -174,6 +179,7 @@ def test_a_stale_switch_that_sends_the_label_of_another_tunnel_reaches_no_host(l
     wait_until(lambda: lab.run("lab", "ping", "other", "--count", 1, expected_status=None).returncode == 0)
     flow, = re.findall(rf"(metadata=.*:{labels['video']}->mpls_label.*)", dump_flows(lab, 0, "table=2"))
     stale_flow = flow.replace(f":{labels['video']}->mpls_label", f":{labels['other']}->mpls_label")
+    os.kill(find_process(lab, "r0", "forward")[0], signal.SIGKILL)
     run_in_switch(lab, "r0", "ovs-ofctl", "-O", "OpenFlow14", "mod-flows", "bridge", f"table=2,{stale_flow}")
     result = lab.run_json("lab", "ping", "video", "--count", 5, "--interval", "10ms", expected_status=1)
     assert (result["sent"], result["received"], result["misdelivered"]) == (5, 0, 0)
@@ -286,7 +292,8 @@ def test_forwarding_names_what_it_needs(ring, tmp_path):
 
 @pytest.mark.parametrize("option, message", [
     ("--port=r0_r1", "expected LINK=PORT"), ("--port=r0_r1=host", "repeats"),
-    ("--host-mac=02:00", "MAC address"), ("--port=r0_r1=" + "p" * 16, "1 to 15 bytes")])
+    ("--host-mac=02:00", "MAC address"), ("--host-mac=02:00:00:00:00:012", "MAC address"),
+    ("--port=r0_r1=" + "p" * 16, "1 to 15 bytes")])
 def test_an_invalid_option_of_the_forwarder_is_named(tmp_path, option, message):
     result = run_pomona("--lab", tmp_path, "forward", "r0", "--switch", tmp_path / "bridge.mgmt",
                         "--host-port", "host", option, expected_status=2)

@@ -5,6 +5,7 @@
 #include <sys/un.h>
 
 #include <boost/asio/signal_set.hpp>
+#include <regex>
 
 #include "cli/common/router_query.h"
 #include "cli/network/network_commands.h"
@@ -33,7 +34,9 @@ BridgeOptions make_bridge_options(const ForwardOptions& options) {
   BridgeOptions bridge{.host_port = require_port_name(options.host_port)};
   if (!options.host_mac.empty()) {
     ether_addr address{};
-    if (ether_aton_r(options.host_mac.c_str(), &address) == nullptr) {
+    // ether_aton_r ignores what follows the sixth byte.
+    if (!std::regex_match(options.host_mac, std::regex("([[:xdigit:]]{1,2}:){5}[[:xdigit:]]{1,2}")) ||
+        ether_aton_r(options.host_mac.c_str(), &address) == nullptr) {
       throw CliError(ExitStatus::kUsage,
                      fmt::format("--host-mac is \"{:.80}\"; expected a MAC address such as 02:00:00:00:00:01",
                                  options.host_mac));
@@ -55,6 +58,23 @@ BridgeOptions make_bridge_options(const ForwardOptions& options) {
   return bridge;
 }
 
+// With --api, only the router knows its name, and it may start later. The name is then empty unless it is
+// given.
+std::string select_forwarded_router(Application& application, const std::string& name) {
+  try {
+    const std::vector<std::string> routers = select_routers(application, name);
+    if (routers.size() != 1) {
+      throw CliError(ExitStatus::kUsage, "name the ROUTER whose table the bridge gets");
+    }
+    return routers.front();
+  } catch (const CliError& error) {
+    if (application.get_options().api_url.empty() || error.get_status() == ExitStatus::kUsage) {
+      throw;
+    }
+    return name;
+  }
+}
+
 ExitStatus run_forwarder(Application& application, const ForwardOptions& options) {
   BridgeOptions bridge = make_bridge_options(options);
   if (constexpr std::size_t kMaxBytes = sizeof(sockaddr_un::sun_path) - 1;
@@ -62,10 +82,7 @@ ExitStatus run_forwarder(Application& application, const ForwardOptions& options
     throw CliError(ExitStatus::kUsage,
                    fmt::format("--switch has over {} bytes; give a relative path", kMaxBytes));
   }
-  const std::vector<std::string> routers = select_routers(application, options.router);
-  if (routers.size() != 1) {
-    throw CliError(ExitStatus::kUsage, "name the ROUTER whose table the bridge gets");
-  }
+  const std::string router = select_forwarded_router(application, options.router);
   boost::asio::io_context io(1);
   const auto create_client = [&]() -> tl::expected<std::unique_ptr<ApiClient>, std::string> {
     try {
@@ -74,7 +91,7 @@ ExitStatus run_forwarder(Application& application, const ForwardOptions& options
       return tl::make_unexpected(error.what());
     }
   };
-  const Forwarder forwarder(io, {routers.front(), options.socket_path, std::move(bridge), create_client,
+  const Forwarder forwarder(io, {router, options.socket_path, std::move(bridge), create_client,
                                  [](const std::string& message) { print_error_line(message); }});
   boost::asio::signal_set signals(io, SIGINT, SIGTERM);
   signals.async_wait([&io](boost::system::error_code /*error*/, int /*signal*/) { io.stop(); });

@@ -3,8 +3,10 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/ethtool.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <sched.h>
 #include <spawn.h>
@@ -105,6 +107,18 @@ void set_queue_limit(const FileDescriptor& netlink, const std::string& interface
   if (!has_reply || reply.result.error != 0) {
     throw LabError(fmt::format("cannot set the queue of {}: {}", interface,
                                format_system_error(has_reply ? -reply.result.error : errno)));
+  }
+}
+
+// The userspace datapath neither completes a checksum nor segments a packet that the kernel has left to the
+// device. Without the first offload, the kernel also turns off the second.
+void disable_checksum_offload(const FileDescriptor& socket, const std::string& interface) {
+  ethtool_value value{.cmd = ETHTOOL_STXCSUM, .data = 0};
+  ifreq request{};
+  interface.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = reinterpret_cast<char*>(&value);
+  if (ioctl(socket.get(), SIOCETHTOOL, &request) != 0) {
+    throw LabError(fmt::format("cannot turn off the offloads of {}: {}", interface, format_system_error()));
   }
 }
 
@@ -225,6 +239,10 @@ void SwitchLauncher::create_veth_pairs() {
                             get_link_port_name(index++), owners.at(link.a), owners.at(link.b), kLinkMtu);
   }
   run_ip_commands(hosts_directory_, commands);
+  const FileDescriptor socket = open_namespace_socket(hosts_directory_, AF_INET, SOCK_DGRAM, 0);
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    disable_checksum_offload(socket, get_host_interface_name(index));
+  }
   std::vector<std::size_t> link_indices(lab_.topology.links.size());
   std::iota(link_indices.begin(), link_indices.end(), 0);
   apply_cuts_to_switches(lab_, FaultState(lab_.topology), link_indices);

@@ -208,7 +208,8 @@ PingResult ping_tunnel(const Lab& lab, const TunnelName& tunnel, const std::stri
       std::chrono::ceil<std::chrono::seconds>(options.interval + std::chrono::minutes(1));
   change_flow(
       "add-flow",
-      fmt::format(",idle_timeout={},actions=write_metadata:{},goto_table:{}", idle_timeout.count(),
+      fmt::format(",cookie={},idle_timeout={},actions=write_metadata:{},goto_table:{}", kProbeCookie,
+                  idle_timeout.count(),
                   to_integer(make_tunnel_id(make_router_id(tunnel.head_end), tunnel.name)), kTunnelTable));
   const PingResult result = session.send_packets(options);
   change_flow("del-flows", "");

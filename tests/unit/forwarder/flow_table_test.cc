@@ -82,16 +82,29 @@ TEST_F(FlowTableTest, SharedPrefixTakesTheFirstTunnelWithAPath) {
   table.set_entry(make_push("first", 16));
   EXPECT_EQ(take_changes().back().instructions.value().metadata, get_metadata("first"));
   EXPECT_EQ(lose_path("first").metadata, get_metadata("second"));
-  EXPECT_EQ(lose_path("second"), Instructions{});
+  EXPECT_EQ(lose_path("second").metadata, get_metadata("first"));
+  for (const FlowChange& flow : table.take_changes(ports, true)) {
+    EXPECT_FALSE(flow.table == kTunnelTable && flow.instructions);
+  }
 }
 
 TEST_F(FlowTableTest, EntryGetsItsFlowOnceThePortExists) {
   ports.erase("eth2");
   table.set_entry(swap);
   EXPECT_EQ(take_changes().at(0).instructions, std::nullopt);
-  EXPECT_THAT(table.take_missing_ports(), ElementsAre("eth2"));
+  EXPECT_THAT(table.update_missing_ports(ports), ElementsAre("eth2"));
   ports["eth2"] = 9;
   EXPECT_EQ(table.take_changes(ports, true).back().instructions.value().out_port, 9);
+  EXPECT_THAT(table.update_missing_ports(ports), IsEmpty());
+}
+
+TEST_F(FlowTableTest, PortIsNoLongerMissingOnceNoEntryNeedsIt) {
+  ports.erase("east");
+  table.set_entry(make_push("t", 16));
+  std::ignore = take_changes();
+  EXPECT_THAT(table.update_missing_ports(ports), ElementsAre("east"));
+  table.remove_entry(make_push("t", 16), now);
+  EXPECT_THAT(table.update_missing_ports(ports), IsEmpty());
 }
 
 }  // namespace
