@@ -62,10 +62,14 @@ TimePoint CatchUp::get_next_deadline() const {
              : kNever;
 }
 
-// The state of a single replica may be that of a former one.
+// The state of a single replica may be that of a former one. If the configuration names only one replica,
+// then two empty copies prove nothing, so a start without a state waits for the records however long that
+// takes.
 bool CatchUp::is_waiting_for_topology() const {
   const LogHeader& header = own_copy_.get_header();
-  return !is_ready() && !is_topology_loaded_ && is_connecting() && header.replicas.size() <= 1 &&
+  const bool needs_every_record = mode_ == Mode::kStart && get_sessions().size() == 1 && !header.has_state();
+  return !is_ready() && !is_topology_loaded_ && (is_connecting() || needs_every_record) &&
+         header.replicas.size() <= 1 &&
          (!own_copy_.get_stored_header().has_state() || header.replica_set_epoch != 0);
 }
 
@@ -365,7 +369,10 @@ std::string CatchUp::describe_wait() const {
   }
   const bool is_reading = phase_ == Phase::kPromising && !has_read_quorum();
   if (!is_reading && is_waiting_for_topology()) {
-    return "waiting for the topology records of the other routers";
+    return is_connecting()
+               ? "waiting for the topology records of the other routers"
+               : "waiting for the topology records of the other routers, since a former replica may "
+                 "have the only copy; start them, or run `pomona router recover --accept-data-loss`";
   }
   ReplicaNames pending_names;
   for (const ReplicaSession& session : get_sessions()) {

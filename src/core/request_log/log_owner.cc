@@ -71,6 +71,13 @@ std::optional<CommandError> LogOwner::find_write_error() const {
     return make_not_ready(
         fmt::format("has no quorum: waiting for replicas {}", fmt::join(unavailable, ", ")));
   }
+  // A start trusts the own copy after such a change, although the disk may have lost the writes since.
+  if (const LogHeader& header = own_copy_.get_header();
+      !header.accepted_replicas.empty() || header.has_accepted_empty_set) {
+    return make_not_ready(fmt::format("is moving from the replicas [{}] to [{}], which must all answer first",
+                                      fmt::join(header.replicas, ", "),
+                                      fmt::join(header.accepted_replicas, ", ")));
+  }
   if (own_copy_.get_uncommitted_count() + unwritten_updates_.size() >= kMaxUncommittedEntries) {
     return make_not_ready(
         fmt::format("has reached its limit of {} uncommitted entries", kMaxUncommittedEntries));
@@ -329,6 +336,7 @@ bool LogOwner::store_accepted_replicas(const ReplicaNames& replicas) {
   }
   membership_.set_accepted_replicas(replicas);
   if (catch_up_.is_ready()) {
+    write_appends();  // A disk that has the record must have every write that was accepted before it.
     own_copy_.record_accepted_replicas(replicas);
   }
   return is_configured || own_copy_.is_acceptance_synced();

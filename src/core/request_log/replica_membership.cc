@@ -141,6 +141,11 @@ std::optional<std::string> ReplicaMembership::find_unsafe_change(const ReplicaNa
     return fmt::format("the change removes {}; replace one replica at a time", fmt::join(removed, ", "));
   }
   const auto is_name_available = [&](const std::string& name) { return is_available(*find_session(name)); };
+  // Until the change completes, a start on an empty disk would take several empty replicas for a new network.
+  if (serving.size() == 1 && replicas.size() > 1 && !contains_name(replicas, serving.front()) &&
+      is_name_available(serving.front())) {
+    return fmt::format("{} is the only replica; add the new ones first, and then remove it", serving.front());
+  }
   if (const ReplicaNames leaving = subtract_names(serving, replicas);
       leaving.size() > 1 && !std::ranges::includes(subtract_names(serving, configured_), leaving) &&
       std::ranges::any_of(leaving, is_name_available)) {

@@ -6,21 +6,28 @@ namespace {
 
 class SingleReplica : public Scenario {
  protected:
+  const TunnelSpec video_spec{.tail_end = "c", .bandwidth_mbps = 10};
+
   void SetUp() override {
     start_network({{"ac"}, {"cd"}, {"db"}, {"be"}});
     ASSERT_THAT(get_simulator().get_settings("a").replicas, testing::UnorderedElementsAre("b", "c", "d"));
     set_replicas({"b", "c"});
   }
 
-  // Makes `changes` while e is dead. The last one stays pending, so b acknowledges a tunnel. Then a is
-  // killed.
+  // Makes `changes` while e is dead. The last one stays pending. b acknowledges a tunnel as late as a accepts
+  // writes. Then a is killed.
   void write_during_change(const std::vector<std::vector<std::string>>& changes) {
     apply_action(KillRouterAction{"e"});
     run_for(1s);
     for (const std::vector<std::string>& replicas : changes) {
+      if (&replicas == &changes.back() && replicas.size() == 1) {
+        add_tunnel("a/video", video_spec);
+      }
       set_replicas(replicas);
     }
-    add_tunnel("a/video", {.tail_end = "c", .bandwidth_mbps = 10});
+    if (changes.back().size() > 1) {
+      add_tunnel("a/video", video_spec);
+    }
     apply_action(KillRouterAction{"a"});
   }
 
@@ -103,6 +110,23 @@ TEST_F(SingleReplica, StartWaitsForTheRecordOfARestartedOldReplica) {
   }
   cut_link("cd");
   expect_start_to_need_old_replica();
+}
+
+TEST_F(SingleReplica, StartWaitsForTheRecordOfTheOldReplicaWithoutATimeout) {
+  write_during_change({{"b"}, {"e"}});
+  for (const char* router : {"b", "c", "d"}) {
+    restart_router(router);
+  }
+  cut_link("cd");
+  apply_action(StartRouterAction{"e"});
+  apply_action(StartRouterAction{"a", DiskChoice::kEmpty});
+  run_for(30s);
+  EXPECT_THAT(get_status("a").not_ready_reason,
+              testing::HasSubstr("a former replica may have the only copy"));
+  repair_link("cd");
+  run_for(4s);
+  set_replicas({"b"});
+  EXPECT_TRUE(find_tunnel("a/video"));
 }
 
 }  // namespace

@@ -221,11 +221,36 @@ TEST_F(RequestLogTest, AcceptedReplacementOfTheOnlyReplicaSurvivesARestart) {
   EXPECT_EQ(change_replicas({"a", "b"}), "");
   EXPECT_EQ(change_replicas({"a"}), "");
   stop_node("d");
-  EXPECT_EQ(change_replicas({"d"}), "");
   commit_entry("t1");
+  EXPECT_EQ(change_replicas({"d"}), "");
   restart_node(kOwner);
   restart_and_settle("d");
   expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, DiskFromWithinAPendingReplacementOfTheOnlyReplicaLacksNoWrite) {
+  EXPECT_EQ(change_replicas({"a", "b"}), "");
+  EXPECT_EQ(change_replicas({"a"}), "");
+  stop_node("d");
+  Names committed_keys{"t1"};
+  commit_entry("t1");
+  EXPECT_EQ(change_replicas({"d"}), "");
+  const StoredState old_disk = get_node(kOwner).disk;
+  if (get_write_error().empty()) {
+    commit_entry(committed_keys.emplace_back("t2"));
+  }
+  restart_node_on_disk(kOwner, old_disk);
+  restart_and_settle("d");
+  expect_committed_keys(committed_keys);
+  EXPECT_EQ(get_write_error(), "");
+}
+
+TEST_F(RequestLogTest, OnlyReplicaIsNotReplacedBySeveralWhileItWorks) {
+  EXPECT_EQ(change_replicas({"a", "b"}), "");
+  EXPECT_EQ(change_replicas({"a"}), "");
+  EXPECT_THAT(change_replicas({"c", "d", "e"}), testing::HasSubstr("a is the only replica"));
+  stop_node("a");
+  EXPECT_EQ(change_replicas({"c", "d", "e"}), "");
 }
 
 TEST_F(RequestLogTest, SecondReplacementOfTheOnlyReplicaSurvivesARestart) {
