@@ -119,12 +119,14 @@ std::uint64_t LedgerQueries::compute_edge_digest(EdgeIndex edge) const {
   return XXH3_64bits(values.data(), std::span(values).size_bytes());
 }
 
-std::uint64_t LedgerQueries::compute_live_links_digest() const {
-  std::uint64_t digest = 0;
+std::vector<LinkId> LedgerQueries::list_live_links() const {
+  std::vector<LinkId> links;
   for (const LinkLedger& ledger : ledger_.get_links()) {
-    digest += is_adjacency_up_(ledger.get_id()) ? to_integer(ledger.get_id()) : 0;
+    if (is_adjacency_up_(ledger.get_id())) {
+      links.push_back(ledger.get_id());
+    }
   }
-  return digest;
+  return links;
 }
 
 void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
@@ -132,7 +134,10 @@ void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
   wire::LedgerReply& reply = *payload.mutable_ledger_reply();
   reply.set_owner(to_integer(own_id_));
   reply.set_query_time_us(query.time_us());
-  const std::uint64_t links_digest = compute_live_links_digest();
+  std::uint64_t links_digest = 0;
+  for (const LinkId link : list_live_links()) {
+    links_digest += to_integer(link);
+  }
   for (const EdgeIndex edge : graph_.get_node(graph_.find_node(own_id_)).out_edges) {
     const LinkId id = graph_.get_details(edge).link;
     const LinkLedger* ledger = ledger_.find_link(id);

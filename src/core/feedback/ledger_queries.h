@@ -62,8 +62,8 @@ class LedgerQueries {
   // links.
   [[nodiscard]] std::uint64_t compute_topology_digest(EdgeIndex edge) const;
 
-  // The sum of the IDs of the own links that are up, which they are before their records say so.
-  [[nodiscard]] std::uint64_t compute_live_links_digest() const;
+  // The own links that are up, which they are before their records say so.
+  [[nodiscard]] std::vector<LinkId> list_live_links() const;
 
   // A preemption notice has brought the free bandwidth of `edge` from its owner, without a query.
   void record_notice(EdgeIndex edge, Mbps free_mbps);

@@ -39,7 +39,7 @@ TeDatabase::TeDatabase(Context& context, const RouterSettings& settings, const G
       srlg_index_(graph),
       ledger_queries_(context, own_id_, graph, ledger, std::bind_front(&TeDatabase::send_datagram, this)),
       topology_poll_(context, own_id_, graph, datagrams, std::bind_front(&TeDatabase::send_datagram, this),
-                     [this] { return ledger_queries_.compute_live_links_digest(); }) {
+                     [this] { return ledger_queries_.list_live_links(); }) {
   datagrams.add_handler(wire::DatagramPayload::kLedgerQuery, [this](const auto& payload, auto&& /*bytes*/) {
     ledger_queries_.handle_query(payload.ledger_query());
   });

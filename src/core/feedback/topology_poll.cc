@@ -38,13 +38,13 @@ std::uint64_t hash_router_links(RouterId router, std::uint64_t links_digest) {
 
 TopologyPoll::TopologyPoll(Context& context, RouterId own_id, const Graph& graph,
                            DatagramForwarder& datagrams, Sender sender,
-                           std::function<std::uint64_t()> get_live_links_digest)
+                           std::function<std::vector<LinkId>()> list_live_links)
     : context_(context),
       own_id_(own_id),
       graph_(graph),
       datagrams_(datagrams),
       sender_(std::move(sender)),
-      get_live_links_digest_(std::move(get_live_links_digest)) {
+      list_live_links_(std::move(list_live_links)) {
   using Payload = wire::DatagramPayload;
   datagrams.add_handler(Payload::kPollRequest, [this](const Payload& payload, auto&& /*bytes*/) {
     if (const RouterId head_end{payload.poll_request().sender()}; graph_.find_node(head_end) != kNoNode) {
@@ -55,11 +55,13 @@ TopologyPoll::TopologyPoll(Context& context, RouterId own_id, const Graph& graph
     handle_query(payload.poll_query());
   });
   datagrams.add_handler(Payload::kPollReply, [this](const Payload& payload, auto&& /*bytes*/) {
-    handle_reply(payload.poll_reply().poll_id(), payload.poll_reply().digest());
+    const wire::PollReply& reply = payload.poll_reply();
+    handle_reply(reply.poll_id(), {reply.digest(), reply.boundary_digest()});
   });
   datagrams.add_handler(Payload::kPollResult, [this](const Payload& payload, auto&& /*bytes*/) {
     const wire::PollResult& result = payload.poll_result();
-    handle_result(TimePoint(Duration(static_cast<Duration::rep>(result.request_time_us()))), result.digest());
+    handle_result(TimePoint(Duration(static_cast<Duration::rep>(result.request_time_us()))),
+                  {result.digest(), result.boundary_digest()});
   });
 }
 
@@ -84,7 +86,8 @@ const TopologyPoll::Partition& TopologyPoll::get_partition() {
       links_digest +=
           graph_.get_edge(node.out_edges[position]).is_usable ? to_integer(node.out_links[position]) : 0;
     }
-    partition.digest += hash_router_links(node.id, links_digest);
+    partition.digests.links += hash_router_links(node.id, links_digest);
+    partition.digests.boundary ^= hash_router_links(node.id, 0);
     partition.coordinator = std::min(partition.coordinator, node.id);
     partition.max_delay = std::max(partition.max_delay, Duration(delays_us[index]));
     ++partition.router_count;
@@ -94,7 +97,12 @@ const TopologyPoll::Partition& TopologyPoll::get_partition() {
 }
 
 bool TopologyPoll::is_confirmed(TimePoint since) {
-  return result_request_time_ >= since && result_digest_ == get_partition().digest;
+  return result_request_time_ >= since && result_digests_.links == get_partition().digests.links;
+}
+
+bool TopologyPoll::is_partition_confirmed(TimePoint since) {
+  return is_confirmed(since) ||
+         (result_request_time_ >= since && result_digests_.boundary == get_partition().digests.boundary);
 }
 
 bool TopologyPoll::can_replace_queries(std::size_t router_count) {
@@ -125,12 +133,12 @@ bool TopologyPoll::is_awaiting_result(TimePoint since, TimePoint request_time) {
   return context_.now.monotonic < request_time + kPollResendInterval && !is_confirmed(since);
 }
 
-void TopologyPoll::handle_result(TimePoint request_time, std::uint64_t digest) {
+void TopologyPoll::handle_result(TimePoint request_time, Digests digests) {
   if (request_time > request_time_ || request_time <= result_request_time_) {
     return;
   }
   result_request_time_ = request_time;
-  result_digest_ = digest;
+  result_digests_ = digests;
   ++result_count_;
   if (is_confirmed(request_time)) {
     unconfirmed_since_ = kNever;
@@ -187,15 +195,22 @@ void TopologyPoll::handle_query(const wire::PollQuery& query, Requests requests)
     }
     datagrams_.send_payload({&link, 1}, payload);
   }
-  handle_reply(query.poll_id(), hash_router_links(own_id_, get_live_links_digest_()));
+  std::uint64_t link_sum = 0;
+  std::uint64_t boundary_digest = hash_router_links(own_id_, 0);
+  for (const LinkId link : list_live_links_()) {
+    link_sum += to_integer(link);
+    boundary_digest ^= to_integer(link);
+  }
+  handle_reply(query.poll_id(), {hash_router_links(own_id_, link_sum), boundary_digest});
 }
 
-void TopologyPoll::handle_reply(std::uint64_t poll_id, std::uint64_t digest) {
+void TopologyPoll::handle_reply(std::uint64_t poll_id, Digests digests) {
   const auto entry = pending_polls_.find(poll_id);
   if (entry == pending_polls_.end()) {
     return;
   }
-  entry->second.digest += digest;
+  entry->second.digests.links += digests.links;
+  entry->second.digests.boundary ^= digests.boundary;
   if (--entry->second.pending_reply_count > 0) {
     return;
   }
@@ -203,7 +218,8 @@ void TopologyPoll::handle_reply(std::uint64_t poll_id, std::uint64_t digest) {
   wire::DatagramPayload payload;
   if (poll.parent_link != kNoLink) {
     payload.mutable_poll_reply()->set_poll_id(poll_id);
-    payload.mutable_poll_reply()->set_digest(poll.digest);
+    payload.mutable_poll_reply()->set_digest(poll.digests.links);
+    payload.mutable_poll_reply()->set_boundary_digest(poll.digests.boundary);
     datagrams_.send_payload({&poll.parent_link, 1}, payload);
   }
   // The tree has a route to each head-end, so thousands of results need no search.
@@ -217,7 +233,8 @@ void TopologyPoll::handle_reply(std::uint64_t poll_id, std::uint64_t digest) {
     if (!route.empty() || head_end == own_id_) {
       std::ranges::reverse(route);
       payload.mutable_poll_result()->set_request_time_us(time_us);
-      payload.mutable_poll_result()->set_digest(poll.digest);
+      payload.mutable_poll_result()->set_digest(poll.digests.links);
+      payload.mutable_poll_result()->set_boundary_digest(poll.digests.boundary);
       datagrams_.send_payload(route, payload);
     }
   }

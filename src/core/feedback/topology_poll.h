@@ -26,12 +26,15 @@ class TopologyPoll {
  public:
   using Sender = std::function<void(RouterId, const wire::DatagramPayload&)>;
 
-  // `get_live_links_digest` returns the sum of the IDs of the own links that are up.
+  // `list_live_links` returns the own links that are up.
   TopologyPoll(Context& context, RouterId own_id, const Graph& graph, DatagramForwarder& datagrams,
-               Sender sender, std::function<std::uint64_t()> get_live_links_digest);
+               Sender sender, std::function<std::vector<LinkId>()> list_live_links);
 
   // Whether a poll that was requested at `since` or later agrees with the present database.
   [[nodiscard]] bool is_confirmed(TimePoint since);
+  // Whether such a poll shows that no live link leaves the routers which the database reaches. The links
+  // among them may differ from the database.
+  [[nodiscard]] bool is_partition_confirmed(TimePoint since);
   // False if `router_count` is small, and a poll would cost or take more than queries, or polls keep failing.
   [[nodiscard]] bool can_replace_queries(std::size_t router_count);
   // The number of routers that this one reaches.
@@ -47,13 +50,19 @@ class TopologyPoll {
   void start_poll();
 
  private:
+  // See wire::PollReply.
+  struct Digests {
+    std::uint64_t links = 0;
+    std::uint64_t boundary = 0;
+  };
+
   // The routers that this one reaches, as the database shows them.
   struct Partition {
     GraphVersions versions;
     RouterId coordinator{};
     std::size_t router_count = 0;
     Duration max_delay{};  // From this router.
-    std::uint64_t digest = 0;
+    Digests digests;
     std::vector<EdgeIndex> tree_edges;  // By node: the last edge of its path of least delay.
   };
 
@@ -66,20 +75,20 @@ class TopologyPoll {
     LinkId parent_link = kNoLink;  // kNoLink at the coordinator, which has `requests` instead.
     Requests requests;
     std::size_t pending_reply_count = 0;
-    std::uint64_t digest = 0;
+    Digests digests;
   };
 
   [[nodiscard]] const Partition& get_partition();
   void handle_query(const wire::PollQuery& query, Requests requests = {});
-  void handle_reply(std::uint64_t poll_id, std::uint64_t digest);
-  void handle_result(TimePoint request_time, std::uint64_t digest);
+  void handle_reply(std::uint64_t poll_id, Digests digests);
+  void handle_result(TimePoint request_time, Digests digests);
 
   Context& context_;
   const RouterId own_id_;
   const Graph& graph_;
   DatagramForwarder& datagrams_;
   Sender sender_;
-  std::function<std::uint64_t()> get_live_links_digest_;
+  std::function<std::vector<LinkId>()> list_live_links_;
   std::optional<Partition> partition_;
   std::map<std::uint64_t, PendingPoll> pending_polls_;
 
@@ -87,7 +96,7 @@ class TopologyPoll {
   TimePoint request_time_ = TimePoint::min();
   TimePoint unconfirmed_since_ = kNever;  // The first request after the last result that agreed.
   TimePoint result_request_time_ = TimePoint::min();
-  std::uint64_t result_digest_ = 0;
+  Digests result_digests_;
   std::uint64_t result_count_ = 0;
 
   // As the coordinator.

@@ -105,7 +105,7 @@ std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQue
   if (TopologyPoll& poll = ted.get_topology_poll(); query_reason == LedgerQueryReason::kRefusal &&
                                                     !ted.get_finder().is_reachable(query.destination) &&
                                                     needs_poll(poll, poll.get_router_count())) {
-    return poll.is_confirmed(setup.started) ? std::vector<EdgeIndex>() : std::vector{kPolledEdges};
+    return poll.is_partition_confirmed(setup.started) ? std::vector<EdgeIndex>() : std::vector{kPolledEdges};
   }
   std::vector<EdgeIndex> edges = check_obstacles(ted, query, query_reason, since, setup.started, false);
   const auto may_be_drained = [&](EdgeIndex edge) { return has_unknown_drains(ted, edge, since); };

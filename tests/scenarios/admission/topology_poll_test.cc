@@ -103,5 +103,27 @@ TEST_F(TopologyPolls, QueriesReplacePollsThatKeepFailing) {
   EXPECT_GT(lost_count, 0);
 }
 
+// The damping keeps each flapping link out of the records, and at any time one of them is up.
+TEST_F(TopologyPolls, ConfirmThatATailEndIsUnreachableWhileOtherLinksFlap) {
+  constexpr int kFlappingLinkCount = 16;
+  std::vector<ScenarioLink> links;
+  for (int index = 0; index < kFlappingLinkCount; ++index) {
+    links.push_back({.name = get_leaf("a", index) + "_" + get_leaf("b", index), .metric = 100, .delay = 5ms});
+  }
+  for (int index = kLeafCount; index < 5 * kLeafCount; ++index) {
+    links.push_back({"b_" + get_leaf("b", index)});
+  }
+  start_hubs(links);
+  cut_link("cz");
+  PendingReply reply;
+  for (int step = 0; step < 8 * kFlappingLinkCount; ++step) {
+    cut_link(links[step % kFlappingLinkCount].name);
+    repair_link(links[(step + 3) % kFlappingLinkCount].name);
+    reply = step == 6 * kFlappingLinkCount ? submit_put("a/t", spec) : reply;
+    run_for(200ms);
+  }
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: unreachable");
+}
+
 }  // namespace
 }  // namespace pomona
