@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "core/paths/edge_filter.h"
+#include "core/paths/protected_pair.h"
 
 namespace pomona {
 namespace {
@@ -67,16 +68,18 @@ RiskSet collect_shared_links(const Graph& graph, std::span<const std::span<const
 // paths.
 class DiverseSetSearch {
  public:
+  // With `has_standby`, the partner at index 0 is a second path of the first one's tunnel.
   DiverseSetSearch(PathFinder& finder, const BandwidthView& view,
                    std::span<const std::span<const EdgeIndex>> present_paths,
                    const std::function<PartnerQuery(std::size_t)>& make_query,
-                   std::span<const Diversity> diversities)
+                   std::span<const Diversity> diversities, bool has_standby)
       : finder_(finder),
         view_(view),
         graph_(view.get_graph()),
         present_paths_(present_paths),
         make_query_(make_query),
-        diversities_(diversities) {}
+        diversities_(diversities),
+        has_standby_(has_standby) {}
 
   std::optional<DiverseSet> find_set(const PathQuery& first) {
     // A link that several partners use takes several moves.
@@ -105,6 +108,18 @@ class DiverseSetSearch {
     Mbps added_mbps = 0;
     std::vector<std::size_t> indexes;
   };
+
+  // A path of the first tunnel. The arrays are by Diversity.
+  struct OwnPath {
+    std::size_t index;
+    std::array<Risks, 2> risks;
+    std::array<RiskSet, 2> risk_sets{RiskSet(risks.front()), RiskSet(risks.back())};
+  };
+
+  void add_own_path(std::size_t index, std::span<const EdgeIndex> edges) {
+    own_paths_.push_back(
+        {index, {collect_risks(graph_, edges), collect_risks(graph_, edges, Diversity::kNode)}});
+  }
 
   [[nodiscard]] std::uint64_t get_remaining_effort() const {
     return effort_limit_ - std::min(effort_limit_, finder_.get_effort());
@@ -138,38 +153,49 @@ class DiverseSetSearch {
   bool place_partners(std::span<const EdgeIndex> first_path) {
     new_paths_.clear();
     edge_uses_.clear();
-    // By Diversity.
-    const std::array first_risks{collect_risks(graph_, first_path),
-                                 collect_risks(graph_, first_path, Diversity::kNode)};
-    const std::array first_sets{RiskSet(first_risks.front()), RiskSet(first_risks.back())};
+    own_paths_.clear();
+    add_own_path(kFirstIndex, first_path);
     for (std::size_t index = 0; index < present_paths_.size(); ++index) {
       charge_effort(present_paths_[index].size());
       const auto level = static_cast<std::size_t>(get_diversity(index));
       const auto is_shared = [&](EdgeIndex edge) {
-        return first_sets[level].covers_edge(graph_, edge, graph_.get_edge(present_paths_[index].back()).to);
+        return std::ranges::any_of(own_paths_, [&](const OwnPath& own) {
+          return own.risk_sets[level].covers_edge(graph_, edge,
+                                                  graph_.get_edge(present_paths_[index].back()).to);
+        });
       };
       if ((present_paths_[index].empty() || std::ranges::any_of(present_paths_[index], is_shared)) &&
-          !place_partner(index, first_risks[level])) {
+          !place_partner(index)) {
         return false;
+      }
+      if (index == 0 && has_standby_) {
+        add_own_path(index, new_paths_.at(index).edges);
       }
     }
     return true;
   }
 
-  bool place_partner(std::size_t index, const Risks& first_risks) {
+  bool place_partner(std::size_t index) {
     charge_effort(new_paths_.empty() ? 0 : kPartnerEffort + edge_uses_.size());
     if (get_remaining_effort() == 0) {
       return false;
     }
     const PartnerQuery partner = make_query_(index);
     // The paths from which this one must be diverse, and the edges that the other new paths have filled.
-    std::vector<std::pair<std::size_t, Risks>> obstacles{{kFirstIndex, first_risks}};
-    Risks discouraged = first_risks;
+    std::vector<std::pair<std::size_t, Risks>> obstacles;
+    for (const OwnPath& own : own_paths_) {
+      obstacles.emplace_back(own.index, own.risks[static_cast<std::size_t>(get_diversity(index))]);
+    }
     for (const std::size_t other : partner.diverse_indexes) {
       if (const auto path = new_paths_.find(other); path != new_paths_.end()) {
-        const Risks& risks = obstacles.emplace_back(other, collect_risks(graph_, path->second.edges)).second;
-        append_risks(discouraged, risks.links, risks.srlgs);
+        const bool is_node_diverse = std::ranges::count(partner.node_diverse_indexes, other) > 0;
+        obstacles.emplace_back(other, collect_risks(graph_, path->second.edges,
+                                                    is_node_diverse ? Diversity::kNode : Diversity::kLink));
       }
+    }
+    Risks discouraged;
+    for (const auto& [other, risks] : obstacles) {
+      append_risks(discouraged, risks.links, risks.srlgs, risks.routers);
     }
     const std::vector<EdgeIndex> full_edges = list_full_edges(partner.query);
     append_risks(discouraged, collect_risks(graph_, full_edges).links, {});
@@ -178,8 +204,11 @@ class DiverseSetSearch {
     if (!path) {
       // The partner can only stay. With no other partner to move, the caller has tried that.
       if (present_paths_.size() > 1 && !present_paths_[index].empty()) {
-        add_branches({}, kFirstIndex,
-                     {.risks = collect_risks(graph_, present_paths_[index], get_diversity(index))});
+        const Risks risks = collect_risks(graph_, present_paths_[index], get_diversity(index));
+        if (has_standby_) {
+          append_risks(branch_.exclusions[0].risks, risks.links, risks.srlgs, risks.routers);
+        }
+        add_branches({}, kFirstIndex, {.risks = risks});
       }
       return false;
     }
@@ -237,9 +266,11 @@ class DiverseSetSearch {
   const std::span<const std::span<const EdgeIndex>> present_paths_;
   const std::function<PartnerQuery(std::size_t)>& make_query_;
   const std::span<const Diversity> diversities_;
+  const bool has_standby_;
   std::uint64_t effort_limit_ = finder_.get_effort() + kMaxSearchEffort;
   std::deque<Branch> branches_{Branch()};
   Branch branch_;
+  std::vector<OwnPath> own_paths_;
   absl::btree_map<std::size_t, Path> new_paths_;
   absl::btree_map<EdgeIndex, EdgeUse> edge_uses_;
 };
@@ -300,7 +331,39 @@ std::optional<DiverseSet> find_diverse_set(PathFinder& finder, const BandwidthVi
                                            std::span<const std::span<const EdgeIndex>> present_paths,
                                            const std::function<PartnerQuery(std::size_t)>& make_query,
                                            std::span<const Diversity> diversities) {
-  return DiverseSetSearch(finder, view, present_paths, make_query, diversities).find_set(first);
+  return DiverseSetSearch(finder, view, present_paths, make_query, diversities, false).find_set(first);
+}
+
+std::optional<DiverseSet> find_protected_diverse_set(
+    PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+    std::span<const std::span<const EdgeIndex>> present_paths,
+    const std::function<PartnerQuery(std::size_t)>& make_query, std::span<const Diversity> diversities) {
+  // The branches would end at their limit, where this search proves that there is no pair.
+  if (!find_protected_pair(finder, view, query)) {
+    return std::nullopt;
+  }
+  std::vector<std::span<const EdgeIndex>> all_paths(1);
+  all_paths.insert(all_paths.end(), present_paths.begin(), present_paths.end());
+  std::vector all_diversities{Diversity::kNode};
+  all_diversities.insert(all_diversities.end(), diversities.begin(), diversities.end());
+  const std::function make_shifted_query = [&](std::size_t index) {
+    PartnerQuery partner = index == 0 ? PartnerQuery{query} : make_query(index - 1);
+    for (auto* indexes : {&partner.diverse_indexes, &partner.node_diverse_indexes}) {
+      std::ranges::for_each(*indexes, [](std::size_t& other) { ++other; });
+    }
+    return partner;
+  };
+  std::optional<DiverseSet> set =
+      DiverseSetSearch(finder, view, all_paths, make_shifted_query, all_diversities, true).find_set(query);
+  if (set) {
+    ProtectedPair pair =
+        make_protected_pair(std::move(set->first), std::move(set->partner_paths.front().second));
+    set->first = std::move(pair.active);
+    set->standby = std::move(pair.standby);
+    set->partner_paths.erase(set->partner_paths.begin());
+    std::ranges::for_each(set->partner_paths, [](auto& entry) { --entry.first; });
+  }
+  return set;
 }
 
 std::string describe_impossible_swap(std::string_view partner_name) {

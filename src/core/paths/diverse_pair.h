@@ -32,11 +32,13 @@ struct PartnerQuery {
   PathQuery query;
   std::vector<std::size_t>
       diverse_indexes;  // The other partners from whose new paths its own must be diverse.
+  std::vector<std::size_t> node_diverse_indexes;  // Those of them with which it may share no transit router.
 };
 
 struct DiverseSet {
   Path first;
   std::vector<std::pair<std::size_t, Path>> partner_paths;  // By partner index, for the partners that move.
+  std::optional<Path> standby;                              // Of the same tunnel as `first`.
 };
 
 // The same for any number of partners. Returns a path for `first`, and a new path for each partner whose
@@ -48,6 +50,12 @@ std::optional<DiverseSet> find_diverse_set(PathFinder& finder, const BandwidthVi
                                            std::span<const std::span<const EdgeIndex>> present_paths,
                                            const std::function<PartnerQuery(std::size_t)>& make_query,
                                            std::span<const Diversity> diversities = {});
+
+// The same for a protected tunnel: the partners keep clear of both `first` and `standby`.
+std::optional<DiverseSet> find_protected_diverse_set(
+    PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+    std::span<const std::span<const EdgeIndex>> present_paths,
+    const std::function<PartnerQuery(std::size_t)>& make_query, std::span<const Diversity> diversities);
 
 // Returns the end of the message of a refusal, if a diverse set exists only once the tunnel and its partners
 // have released their present paths.

@@ -89,4 +89,11 @@ Path describe_path(const BandwidthView& view, const PathQuery& query, std::span<
   return path;
 }
 
+std::ptrdiff_t count_preempting_edges(const BandwidthView& view, const PathQuery& query,
+                                      std::span<const EdgeIndex> edges) {
+  const EdgeFilter filter(view, query);
+  return std::ranges::count_if(edges,
+                               [&](EdgeIndex edge) { return filter.assess_edge(edge).needs_preemption; });
+}
+
 }  // namespace pomona

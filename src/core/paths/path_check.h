@@ -16,4 +16,8 @@ std::optional<ReasonCode> check_path(const BandwidthView& view, const PathQuery&
 // Returns `edges` with their totals and flags. Requires valid edge indexes.
 Path describe_path(const BandwidthView& view, const PathQuery& query, std::span<const EdgeIndex> edges);
 
+// Counts the edges on which `query` fits only by preemption.
+std::ptrdiff_t count_preempting_edges(const BandwidthView& view, const PathQuery& query,
+                                      std::span<const EdgeIndex> edges);
+
 }  // namespace pomona

@@ -121,11 +121,41 @@ std::optional<ProtectedPair> find_protected_pair(PathFinder& finder, const Bandw
     undrained.allows_drained = undrained.allows_credited_drained = false;
     pair = search_pair(finder, view, undrained).value_or(*pair);
   }
-  auto& [first, second] = *pair;
-  if (std::tie(second.is_drained, second.metric) < std::tie(first.is_drained, first.metric)) {
+  return make_protected_pair(std::move(pair->first), std::move(pair->second));
+}
+
+ProtectedPair make_protected_pair(Path first, Path second) {
+  const auto get_rank = [](const Path& path) {
+    return std::tie(path.is_drained, path.is_congested, path.metric);
+  };
+  if (get_rank(second) < get_rank(first)) {
     std::swap(first, second);
   }
-  return ProtectedPair{std::move(first), std::move(second)};
+  return {std::move(first), std::move(second)};
+}
+
+std::optional<ProtectedPair> find_pair_for_optional_move(PathFinder& finder, const BandwidthView& view,
+                                                         const PathQuery& query,
+                                                         std::span<const EdgeIndex> standby_edges) {
+  std::vector<EdgeIndex> excluded_edges;
+  std::ranges::copy_if(standby_edges, std::back_inserter(excluded_edges), [&](EdgeIndex index) {
+    const Edge& edge = view.get_graph().get_edge(index);
+    // The record may not count the standby yet.
+    const Mbps free_mbps =
+        std::min<Mbps>(view.get_free_mbps(index),
+                       view.get_graph().get_details(index).reservable_mbps - query.bandwidth_mbps);
+    return edge.is_unstable || free_mbps + edge.congestion_offset_mbps < 0;
+  });
+  std::optional<ProtectedPair> pair = find_protected_pair(finder, view, query);
+  if (!pair || std::ranges::find_first_of(pair->active.edges, excluded_edges) == pair->active.edges.end()) {
+    return pair;
+  }
+  std::ranges::copy(query.excluded_edges, std::back_inserter(excluded_edges));
+  PathQuery active_query = query;
+  active_query.excluded_edges = excluded_edges;
+  auto paths = find_diverse_pair(finder, view, active_query, query, Diversity::kNode);
+  return paths ? std::optional(ProtectedPair{std::move(paths->first), std::move(paths->second)})
+               : std::nullopt;
 }
 
 Risks find_unavoidable_risk(PathFinder& finder, const BandwidthView& view, const PathQuery& query) {

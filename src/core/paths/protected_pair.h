@@ -10,9 +10,12 @@
 namespace pomona {
 
 struct ProtectedPair {
-  Path active;  // The one that is not drained, or else the one of the lower metric.
+  Path active;
   Path standby;
 };
+
+// The active path is the one that is not drained, or else not congested, or else of the lower metric.
+ProtectedPair make_protected_pair(Path first, Path second);
 
 // Returns the best path for `query` that shares no link, SRLG or transit router with `other`.
 std::optional<Path> find_disjoint_path(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
@@ -22,6 +25,12 @@ std::optional<Path> find_disjoint_path(PathFinder& finder, const BandwidthView& 
 // result is exact unless the finder's truncation count rises.
 std::optional<ProtectedPair> find_protected_pair(PathFinder& finder, const BandwidthView& view,
                                                  const PathQuery& query);
+
+// For an optional move of a tunnel whose credits admit the unstable and the congested links of
+// `standby_edges`: the same, but the active path takes none of those.
+std::optional<ProtectedPair> find_pair_for_optional_move(PathFinder& finder, const BandwidthView& view,
+                                                         const PathQuery& query,
+                                                         std::span<const EdgeIndex> standby_edges);
 
 // Returns one link, SRLG or transit router that every path for `query` has, or nothing.
 Risks find_unavoidable_risk(PathFinder& finder, const BandwidthView& view, const PathQuery& query);

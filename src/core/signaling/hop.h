@@ -71,7 +71,9 @@ struct Unconfirmed : OnLink {
   std::unique_ptr<Claim> claim;  // Null if the link admitted the Path without victims.
 };
 
-struct TailEnd {};
+struct TailEnd {
+  bool awaits_sibling = false;  // It has sent no Resv yet. See wire::Path::sibling_lsp_id.
+};
 // Holds nothing on its link, and waits for other setups there to end. See ContentionTable.
 struct Waiting : OnLink {};
 // Downstream routers know nothing yet, so a teardown sends nothing.

@@ -17,6 +17,7 @@ class LabelAllocator {
  public:
   // The next boot needs labels outside the range of this one.
   static constexpr Label kMaxRangeSize = kLabelSpaceSize / 2;
+  static constexpr Label kReserveSize = kMaxRangeSize / 8;
 
   // Requires !is_in_range().
   void set_range_start(Label label) { range_start_ = label; }
@@ -28,6 +29,10 @@ class LabelAllocator {
   [[nodiscard]] Label get_range_size() const { return is_in_range_ ? next_label_ - range_start_ : 0; }
 
   [[nodiscard]] bool is_exhausted() const { return free_count_ == 0 && next_label_ >= end_label_; }
+  // The remaining labels are for repairs and restorations.
+  [[nodiscard]] bool has_only_reserve() const {
+    return free_count_ + (end_label_ - std::min(next_label_, end_label_)) <= kReserveSize;
+  }
   // Requires !is_exhausted().
   Label allocate_label();
   void release_label(Label label);

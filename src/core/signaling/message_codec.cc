@@ -251,33 +251,38 @@ void encode_path_attributes(const PathMessage& message, wire::Path& encoded) {
 void encode_message(const PathMessage& message, wire::Path& encoded) {
   encode_path_attributes(message, encoded);
   encoded.set_lsp_id(message.lsp.lsp_id);
+  if (message.sibling_lsp_id) {
+    encoded.set_sibling_lsp_id(*message.sibling_lsp_id);
+  }
   encode_ids(message.explicit_route, *encoded.mutable_explicit_route());
 }
 
 PathMessage decode_message(const wire::Path& encoded) {
   const RouterId head_end = make_router_id(encoded.head_end());
-  return {.lsp = {make_tunnel_id(head_end, encoded.tunnel_name()), encoded.lsp_id()},
-          .name = {encoded.head_end(), encoded.tunnel_name()},
-          .head_end = head_end,
-          .tail_end = RouterId{encoded.tail_end()},
-          .bandwidth_mbps = encoded.bandwidth_mbps(),
-          .priority = encoded.priority(),
-          .admission = static_cast<ReserveMode>(encoded.admission()),
-          .is_head_end_routed = encoded.is_head_end_routed(),
-          .refuses_drained = encoded.refuses_drained(),
-          .may_wait = encoded.may_wait(),
-          .carries_packets = encoded.carries_packets(),
-          .awaits_forwarder = encoded.awaits_forwarder(),
-          .is_restoration = encoded.is_restoration(),
-          .hop_index = encoded.hop_index() + 1,
-          .detour_budget = encoded.detour_budget(),
-          .detour_count = encoded.detour_count(),
-          .round_trip = Duration(encoded.round_trip_us()),
-          .explicit_route = decode_ids<Route>(encoded.explicit_route()),
-          .constraints = encoded.has_constraints() ? decode_constraints(encoded.constraints()) : nullptr,
-          .victims = decode_ids<std::vector<TunnelId>>(encoded.victims()),
-          .known_drained_links = decode_ids<Route>(encoded.known_drained_links()),
-          .known_drained_routers = decode_ids<std::vector<RouterId>>(encoded.known_drained_routers())};
+  return {
+      .lsp = {make_tunnel_id(head_end, encoded.tunnel_name()), encoded.lsp_id()},
+      .name = {encoded.head_end(), encoded.tunnel_name()},
+      .head_end = head_end,
+      .tail_end = RouterId{encoded.tail_end()},
+      .bandwidth_mbps = encoded.bandwidth_mbps(),
+      .priority = encoded.priority(),
+      .admission = static_cast<ReserveMode>(encoded.admission()),
+      .is_head_end_routed = encoded.is_head_end_routed(),
+      .refuses_drained = encoded.refuses_drained(),
+      .may_wait = encoded.may_wait(),
+      .carries_packets = encoded.carries_packets(),
+      .awaits_forwarder = encoded.awaits_forwarder(),
+      .is_restoration = encoded.is_restoration(),
+      .hop_index = encoded.hop_index() + 1,
+      .detour_budget = encoded.detour_budget(),
+      .detour_count = encoded.detour_count(),
+      .sibling_lsp_id = encoded.has_sibling_lsp_id() ? std::optional(encoded.sibling_lsp_id()) : std::nullopt,
+      .round_trip = Duration(encoded.round_trip_us()),
+      .explicit_route = decode_ids<Route>(encoded.explicit_route()),
+      .constraints = encoded.has_constraints() ? decode_constraints(encoded.constraints()) : nullptr,
+      .victims = decode_ids<std::vector<TunnelId>>(encoded.victims()),
+      .known_drained_links = decode_ids<Route>(encoded.known_drained_links()),
+      .known_drained_routers = decode_ids<std::vector<RouterId>>(encoded.known_drained_routers())};
 }
 
 void encode_message(const VictimListMessage& message, wire::VictimList& encoded) {
@@ -322,6 +327,7 @@ void encode_message(const PathErrMessage& message, wire::PathErr& encoded) {
   encode_ids(message.recorded_route, *encoded.mutable_recorded_route());
   encode_planned_route(message.planned_route, encoded);
   encode_full_links(message.full_links, encoded);
+  encoded.set_limit(static_cast<wire::RouterLimit>(message.limit));
 }
 
 PathErrMessage decode_message(const wire::PathErr& encoded) {
@@ -331,7 +337,9 @@ PathErrMessage decode_message(const wire::PathErr& encoded) {
           .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
           .recorded_route = decode_ids<Route>(encoded.recorded_route()),
           .planned_route = decode_planned_route(encoded),
-          .full_links = decode_full_links(encoded)};
+          .full_links = decode_full_links(encoded),
+          .limit = wire::RouterLimit_IsValid(encoded.limit()) ? static_cast<RouterLimit>(encoded.limit())
+                                                              : RouterLimit::kNone};
 }
 
 void encode_message(const RepairErrMessage& message, wire::RepairErr& encoded) {

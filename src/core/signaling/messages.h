@@ -48,6 +48,7 @@ struct PathMessage {
   std::uint32_t hop_index = 0;    // Of the link in `explicit_route` that the holder of this message sends on.
   std::uint32_t detour_budget = 0;
   std::uint32_t detour_count = 0;
+  std::optional<std::uint64_t> sibling_lsp_id;
   Duration round_trip{};  // Of the links that the Path has crossed.
   Route explicit_route;
   std::shared_ptr<const ResolvedConstraints> constraints;  // Null if there are none.
@@ -78,6 +79,9 @@ struct ResvMessage {
   bool is_restoration = false;  // Each hop takes it from its Path.
 };
 
+// What has refused a Path in place of the bandwidth of its link.
+enum class RouterLimit : std::uint8_t { kNone, kOwnerLabels, kFarEndLabels, kVictims };
+
 struct PathErrMessage {
   LspId lsp;
   ReasonCode reason = ReasonCode::kLinkDown;
@@ -86,6 +90,7 @@ struct PathErrMessage {
   Route recorded_route;
   PlannedRoute planned_route;
   std::vector<LinkSample> full_links;  // Links of the failed link's owner that have no room for the tunnel.
+  RouterLimit limit = RouterLimit::kNone;
   // For the own head-end only: when every link of the path last worked. The minimum unless it was
   // established.
   TimePoint evidence_time = TimePoint::min();

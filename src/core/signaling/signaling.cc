@@ -158,16 +158,20 @@ void Signaling::handle_path(PathMessage path, LinkId in_link) {
     refuse_path(path, in_link, ReasonCode::kUnreachable);  // The route has a loop.
     return;
   }
-  if (hops_.is_full()) {
-    refuse_path(path, in_link, ReasonCode::kInsufficientBandwidth);
+  const bool lacks_label = path.is_restoration ? hops_.is_full() : hops_.get_allocator().has_only_reserve();
+  if (lacks_label && in_link == kNoLink) {
+    refuse_path(path, in_link, ReasonCode::kInsufficientBandwidth, RouterLimit::kOwnerLabels);
     return;
   }
-  if (const std::optional<ReasonCode> reason = find_in_link_refusal(path, in_link)) {
+  if (const std::optional<ReasonCode> reason =
+          lacks_label ? ReasonCode::kInsufficientBandwidth : find_in_link_refusal(path, in_link)) {
     ++refused_path_count_;
-    lifecycle_.send_upstream(in_link, PathErrMessage{.lsp = path.lsp,
-                                                     .reason = *reason,
-                                                     .hop_index = path.hop_index - 1,
-                                                     .recorded_route = get_recorded_route(path)});
+    lifecycle_.send_upstream(
+        in_link, PathErrMessage{.lsp = path.lsp,
+                                .reason = *reason,
+                                .hop_index = path.hop_index - 1,
+                                .recorded_route = get_recorded_route(path),
+                                .limit = lacks_label ? RouterLimit::kFarEndLabels : RouterLimit::kNone});
     return;
   }
   if (path.hop_index == path.explicit_route.size()) {
@@ -188,7 +192,8 @@ void Signaling::handle_path(PathMessage path, LinkId in_link) {
       contention_.add_waiting(out_link, path);
       hops_.insert(std::move(path), make_upstream(in_link), downstream::Waiting{{out_link}});
     } else {
-      refuse_path(path, in_link, admission.error());
+      refuse_path(path, in_link, admission.error(),
+                  exceeds_victim_limit(path) ? RouterLimit::kVictims : RouterLimit::kNone);
     }
     return;
   }
@@ -233,20 +238,47 @@ void Signaling::terminate_path(PathMessage path, LinkId in_link) {
     refuse_path(path, in_link, ReasonCode::kUnreachable);
     return;
   }
-  ResvMessage resv{
-      .lsp = path.lsp, .detour_count = path.detour_count, .recorded_route = get_recorded_route(path)};
+  const LspId lsp = path.lsp;
+  const bool awaits_sibling =
+      path.sibling_lsp_id && hops_.find({lsp.tunnel, *path.sibling_lsp_id}) == nullptr;
+  const bool may_have_sibling = path.is_head_end_routed;
   const AgeLimit limit = AgeLimit::compute_for_tail_end(path.explicit_route.size(), path.round_trip);
-  Hop& hop = hops_.insert(std::move(path), make_upstream(in_link), downstream::TailEnd{});
+  Hop& hop = hops_.insert(std::move(path), make_upstream(in_link), downstream::TailEnd{awaits_sibling});
   evidence_.confirm_tail_end(hop.in_label, limit);
-  confirm_hop(hop, std::move(resv));
+  if (!awaits_sibling) {
+    confirm_tail_end(hop);
+  }
+  // A router of an earlier release drops sibling_lsp_id, so only the waiting Path may have it.
+  for (const std::uint64_t lsp_id : {lsp.lsp_id - 1, lsp.lsp_id + 1}) {
+    Hop* sibling = may_have_sibling ? hops_.find({lsp.tunnel, lsp_id}) : nullptr;
+    auto* state = sibling != nullptr ? sibling->find_state<downstream::TailEnd>() : nullptr;
+    if (state != nullptr && sibling->path.sibling_lsp_id == lsp.lsp_id && sibling->get_in_link() != kNoLink &&
+        std::exchange(state->awaits_sibling, false)) {
+      confirm_tail_end(*sibling);
+    }
+  }
 }
 
-void Signaling::refuse_path(const PathMessage& path, LinkId in_link, ReasonCode reason) {
+void Signaling::confirm_tail_end(Hop& hop) {
+  confirm_hop(hop, {.lsp = hop.path.lsp,
+                    .detour_count = hop.path.detour_count,
+                    .recorded_route = get_recorded_route(hop.path)});
+}
+
+bool Signaling::exceeds_victim_limit(const PathMessage& path) const {
+  const LinkLedger* link = ledger_.find_link(path.explicit_route[path.hop_index]);
+  return path.admission == ReserveMode::kPreempt && link != nullptr &&
+         link->compute_missing_mbps(make_reserve_request(path, 0)) <= 0 &&
+         link->count_reservations() > kMaxVictimCount;
+}
+
+void Signaling::refuse_path(const PathMessage& path, LinkId in_link, ReasonCode reason, RouterLimit limit) {
   ++refused_path_count_;
   PathErrMessage error{.lsp = path.lsp,
                        .reason = reason,
                        .hop_index = path.hop_index,
-                       .recorded_route = get_recorded_route(path)};
+                       .recorded_route = get_recorded_route(path),
+                       .limit = limit};
   if (reason != ReasonCode::kLinkDown && path.hop_index < path.explicit_route.size() &&
       lifecycle_.has_adjacency(path.explicit_route[path.hop_index])) {
     lifecycle_.append_sample(error.samples, path.explicit_route[path.hop_index]);

@@ -118,7 +118,10 @@ class Signaling {
   void handle_message(const LimitUpdateMessage& update, LinkId link);
 
   void terminate_path(PathMessage path, LinkId in_link);
-  void refuse_path(const PathMessage& path, LinkId in_link, ReasonCode reason);
+  void confirm_tail_end(Hop& hop);
+  void refuse_path(const PathMessage& path, LinkId in_link, ReasonCode reason,
+                   RouterLimit limit = RouterLimit::kNone);
+  [[nodiscard]] bool exceeds_victim_limit(const PathMessage& path) const;
   [[nodiscard]] tl::expected<Admission, ReasonCode> reserve_next_link(const PathMessage& path);
   [[nodiscard]] std::optional<ReasonCode> find_in_link_refusal(const PathMessage& path, LinkId in_link) const;
   [[nodiscard]] bool must_wait(const PathMessage& path) const;

@@ -14,7 +14,9 @@ constexpr Duration kRestartAgeLimit = std::chrono::milliseconds(500);
 
 bool is_transferable(const Hop& hop) {
   const auto* bound = hop.find_state<upstream::Bound>();
-  return hop.has_state<upstream::HeadEnd, upstream::Bound>() && !hop.has_state<upstream::Merging>() &&
+  const auto* tail_end = hop.find_state<downstream::TailEnd>();
+  return (tail_end == nullptr || !tail_end->awaits_sibling) &&
+         hop.has_state<upstream::HeadEnd, upstream::Bound>() && !hop.has_state<upstream::Merging>() &&
          (bound == nullptr || !bound->queued_repair) &&
          hop.has_state<downstream::TailEnd, downstream::Bound, downstream::PathSent>() &&
          hop.find_claim() == nullptr;

@@ -276,9 +276,10 @@ HeadEnd::LspOwner HeadEnd::find_owner(LspId lsp) {
 }
 
 void HeadEnd::handle_message(ResvMessage resv) {
-  if (const auto [tunnel, role] = find_owner(resv.lsp); tunnel != nullptr && is_attempt(role)) {
-    if (role == LspRole::kChange) {
-      requests_.record_victims(resv);
+  if (const auto [tunnel, role] = find_owner(resv.lsp);
+      tunnel != nullptr && tunnel->find_setup(role) != nullptr) {
+    if (tunnel->find_setup(role)->is_request()) {
+      requests_.record_victims(resv, role == LspRole::kChangeStandby);
     }
     finish_setup(engine_.handle_resv(*tunnel->find_setup(role), std::move(resv)));
   }
@@ -286,8 +287,9 @@ void HeadEnd::handle_message(ResvMessage resv) {
 
 void HeadEnd::handle_message(const VictimListMessage& list) {
   if (const auto [tunnel, role] = find_owner(list.lsp);
-      tunnel != nullptr && (role == LspRole::kChange || role == LspRole::kUncommitted)) {
-    requests_.record_victims(list);
+      tunnel != nullptr &&
+      (role == LspRole::kChange || role == LspRole::kUncommitted || role == LspRole::kChangeStandby)) {
+    requests_.record_victims(list, role == LspRole::kChangeStandby);
   }
 }
 
@@ -296,9 +298,9 @@ void HeadEnd::handle_message(const PathErrMessage& error) {
   if (tunnel == nullptr) {
     return;
   }
-  if (is_attempt(role)) {
-    signaler_.record_path_error(*tunnel->find_setup(role), error);
-    engine_.retry_setup(*tunnel->find_setup(role));
+  if (Setup* setup = tunnel->find_setup(role)) {
+    signaler_.record_path_error(*setup, error);
+    engine_.retry_setup(*setup);
   } else {
     LspLoss loss = make_link_loss(ted_.record_path_error(tunnel->find_lsp(role)->edges, error));
     loss.evidence_time = error.evidence_time;

@@ -54,6 +54,14 @@ Selection PathSelector::select_path(const Setup& setup, SearchCursor cursor) con
   return NoPath{};
 }
 
+bool PathSelector::has_path(const Setup& setup) const {
+  Selection selection = SearchCursor{};
+  while (const auto* cursor = std::get_if<SearchCursor>(&selection)) {
+    selection = select_path(setup, *cursor);
+  }
+  return std::holds_alternative<SelectedPath>(selection);
+}
+
 Selection PathSelector::select_suggested_path(const Setup& setup) const {
   const bool keeps_path = setup.route_source == RouteSource::kActiveLsp;
   EdgeList edges =
@@ -63,16 +71,24 @@ Selection PathSelector::select_suggested_path(const Setup& setup) const {
                     setup.swap_lsp ? std::span(&setup.swap_lsp->tunnel, 1) : std::span<const TunnelId>());
   query.level = AdmissionLevel::kIgnoreBandwidth;
   query.allows_drained = setup.get_policy().drain_use == DrainUse::kSavedPath && !keeps_path;
-  if (check_path(ted_.get_bandwidth(), query, edges)) {
+  const bool is_standby = setup.is_move() && setup.moves_standby;
+  if (check_path(ted_.get_bandwidth(), query, edges) ||
+      (is_standby &&
+       assess_diversity(ted_.get_graph(), setup.tunnel->active->edges, edges) != Diversity::kNode)) {
     return SearchCursor{SearchStage::kUnreserved};
   }
-  return make_selected(setup, std::move(edges), AdmissionLevel::kUnreservedOnly);
+  SelectedPath path = make_selected(setup, std::move(edges), AdmissionLevel::kUnreservedOnly);
+  path.is_standby = is_standby;
+  return path;
 }
 
 Selection PathSelector::select_unreserved_path(const Setup& setup, bool accepts_drained) const {
   if (needs_pair(setup)) {
     if (std::optional<SelectedPath> pair = select_pair(setup, AdmissionLevel::kUnreservedOnly)) {
       return std::move(*pair);
+    }
+    if (setup.is_request() && may_move_partners(setup, TunnelQuery(*this, setup))) {
+      return SearchCursor{SearchStage::kPartnerMove};
     }
     // Only the traffic's need to leave its path outranks the standby.
     if (setup.is_request() || setup.moves_standby ||
@@ -128,11 +144,13 @@ SearchCursor PathSelector::skip_to_preemption(const Setup& setup) const {
 }
 
 Selection PathSelector::select_preempting_path(const Setup& setup) const {
+  TunnelQuery query(*this, setup);
+  const SearchCursor next_cursor{may_move_partners(setup, query) ? SearchStage::kPreemptionWithPartnerMove
+                                                                 : SearchStage::kExhausted};
   if (needs_pair(setup)) {
     std::optional<SelectedPath> pair = select_pair(setup, AdmissionLevel::kPreempt);
-    return pair ? Selection(std::move(*pair)) : SearchCursor{SearchStage::kExhausted};
+    return pair ? Selection(std::move(*pair)) : next_cursor;
   }
-  TunnelQuery query(*this, setup);
   query.level = AdmissionLevel::kPreempt;
   // The pending bandwidth spreads concurrent setups over the links. A restoration can wait for their answers.
   query.ignores_pending = false;
@@ -144,8 +162,7 @@ Selection PathSelector::select_preempting_path(const Setup& setup) const {
   if (path) {
     return make_selected(setup, std::move(path->edges), query.level);
   }
-  return SearchCursor{may_move_partners(setup, query) ? SearchStage::kPreemptionWithPartnerMove
-                                                      : SearchStage::kExhausted};
+  return next_cursor;
 }
 
 // The second step of a stage, with cursor.index 1, searches for a swap.
@@ -162,7 +179,7 @@ Selection PathSelector::select_partner_moves(const Setup& setup, SearchCursor cu
     query.allows_drained = query.allows_credited_drained = false;
   }
   const bool swaps = cursor.index > 0;
-  if (!swaps && setup.tunnel->active) {
+  if (!swaps && setup.tunnel->active && !requests_pair(setup)) {
     next_cursor = {cursor.stage, 1};
   }
   std::optional<DiverseSet> set =
@@ -193,6 +210,7 @@ Selection PathSelector::select_partner_moves(const Setup& setup, SearchCursor cu
     path.partner_moves.push_back({ids[index], ted_.make_route(partner_path.edges)});
   }
   path.partner_order = order;
+  path.standby_edges = set->standby ? std::move(set->standby->edges) : EdgeList();
   return path;
 }
 
@@ -279,7 +297,7 @@ std::optional<DiverseSet> PathSelector::search_partner_paths(
     return get_required_diversity(*setup.tunnel, *setup.demand, *table_.find(id)->active);
   });
   std::optional<TunnelQuery> partner_query;
-  return find_diverse_set(
+  return (requests_pair(setup) ? find_protected_diverse_set : find_diverse_set)(
       ted_.get_finder(), ted_.get_bandwidth(), query, present_paths,
       [&](std::size_t index) {
         Tunnel& partner = *table_.find(partners[index]);
@@ -290,6 +308,9 @@ std::optional<DiverseSet> PathSelector::search_partner_paths(
              partners.size() > 1 ? table_.find_partners(partner.id) : std::vector<Tunnel*>()) {
           if (const auto match = std::ranges::equal_range(partners, other->id); !match.empty()) {
             result.diverse_indexes.push_back(static_cast<std::size_t>(match.begin() - partners.begin()));
+            if (get_required_diversity(partner, *partner.saved, *other->active) == Diversity::kNode) {
+              result.node_diverse_indexes.push_back(result.diverse_indexes.back());
+            }
           }
         }
         return result;
@@ -334,7 +355,7 @@ Selection PathSelector::explain_failure(const Setup& setup, std::size_t step_ind
   query.level = setup.requires_free_path ? AdmissionLevel::kUnreservedOnly : AdmissionLevel::kPreempt;
   query.allows_drained = setup.allows_drained();
   query.ignores_pending = setup.round.ignores_pending;
-  if (setup.is_request() && needs_pair(setup)) {
+  if (requests_pair(setup)) {
     return explain_missing_pair(ted_.get_finder(), ted_.get_bandwidth(), query, get_srlg_name_);
   }
   ExplanationStep step = run_explanation_step(ted_.get_finder(), ted_.get_bandwidth(), query, step_index);
@@ -486,7 +507,7 @@ std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Setup& setup,
   } else if (query_reason == LedgerQueryReason::kDrainedPath) {
     query.allows_drained = query.allows_credited_drained = false;
   }
-  if (setup.is_request() && needs_pair(setup)) {
+  if (requests_pair(setup)) {
     // The obstacles of a pair are those of the paths around the element that all others have.
     query.exclude_risks(find_unavoidable_risk(ted_.get_finder(), ted_.get_bandwidth(), query));
   }

@@ -25,8 +25,14 @@ struct SelectedPath {
   std::uint32_t detour_budget = 0;
   std::vector<PartnerMove> partner_moves;  // The path is diverse once they are done.
   PartnerOrder partner_order = PartnerOrder::kAfterResv;
-  bool is_standby = false;
-  EdgeList next_edges;  // For a standby: the new active path, which is signaled next. Empty if that stays.
+  bool is_standby = false;  // `edges` are for the standby, and the active LSP stays.
+  EdgeList standby_edges;   // Of a standby that is signaled together with the active `edges`, if any.
+
+  [[nodiscard]] EdgeList list_all_edges() const {
+    EdgeList all_edges = edges;
+    all_edges.insert(all_edges.end(), standby_edges.begin(), standby_edges.end());
+    return all_edges;
+  }
 };
 
 struct NoPath {};
@@ -58,6 +64,8 @@ class PathSelector : HeadEndPart {
       : HeadEndPart(part), diversity_(diversity), get_srlg_name_(std::move(get_srlg_name)) {}
 
   [[nodiscard]] Selection select_path(const Setup& setup, SearchCursor cursor) const;
+  // Runs all steps of a selection at once, so that they see the same TED.
+  [[nodiscard]] bool has_path(const Setup& setup) const;
   // Returns the path of `setup` in a diverse pair with `partner`, as if that had `partner_demand` and no path
   // yet.
   [[nodiscard]] Selection select_paired_path(const Setup& setup, const Tunnel& partner,
@@ -107,6 +115,9 @@ class PathSelector : HeadEndPart {
 
   // These are in path_selector_standby.cc too.
   [[nodiscard]] static bool needs_pair(const Setup& setup);
+  [[nodiscard]] static bool requests_pair(const Setup& setup) {
+    return setup.is_request() && needs_pair(setup);
+  }
   [[nodiscard]] std::optional<SelectedPath> select_pair(const Setup& setup, AdmissionLevel level) const;
   [[nodiscard]] std::optional<EdgePair> search_pair(const Setup& setup, const PathQuery& query) const;
   [[nodiscard]] std::optional<EdgeList> search_counterpart(const Setup& setup, const PathQuery& query,

@@ -10,11 +10,11 @@ EdgeList get_edges_or_none(const Lsp* lsp) {
   return lsp != nullptr ? lsp->edges : EdgeList();
 }
 
-// Whether the request `setup` only lowers the bandwidth of a tunnel that is up.
+// Whether the request `setup` only lowers the bandwidth of a saved tunnel.
 bool is_decrease(const Setup& setup) {
   TunnelSpec spec = setup.demand->spec;
   const Tunnel& tunnel = *setup.tunnel;
-  return tunnel.is_up() &&
+  return tunnel.saved &&
          std::exchange(spec.bandwidth_mbps, tunnel.saved->spec.bandwidth_mbps) <
              tunnel.saved->spec.bandwidth_mbps &&
          !needs_new_lsp(std::move(spec), tunnel.saved->spec);
@@ -23,15 +23,14 @@ bool is_decrease(const Setup& setup) {
 }  // namespace
 
 bool PathSelector::needs_pair(const Setup& setup) {
-  if (!setup.demand->is_protected()) {
+  if (!setup.demand->is_protected() || setup.get_policy().admission == PathAdmission::kSuggestion) {
     return false;
   }
   const bool has_standby = setup.tunnel->find_standby() != nullptr;
   if (setup.kind == SetupKind::kRequest) {
     return has_standby || !is_decrease(setup);
   }
-  return setup.moves_standby ||
-         (has_standby && setup.is_move() && setup.get_policy().admission != PathAdmission::kSuggestion);
+  return setup.moves_standby || (has_standby && setup.is_move());
 }
 
 std::optional<SelectedPath> PathSelector::select_pair(const Setup& setup, AdmissionLevel level) const {
@@ -53,13 +52,13 @@ std::optional<SelectedPath> PathSelector::select_pair(const Setup& setup, Admiss
     return keeps_active ? std::nullopt
                         : std::optional(make_selected(setup, std::move(pair->active), query.level));
   }
-  SelectedPath path = make_selected(setup, std::move(pair->standby), query.level);
-  path.is_standby = true;
-  path.next_edges = keeps_active ? EdgeList() : std::move(pair->active);
+  SelectedPath path = make_selected(setup, keeps_active ? pair->standby : pair->active, query.level);
+  path.is_standby = keeps_active;
+  path.standby_edges = keeps_active ? EdgeList() : std::move(pair->standby);
   return path;
 }
 
-// Only a reoptimization changes both paths if changing one suffices.
+// If changing one path suffices, both change only in a reoptimization, or to preempt on fewer links.
 std::optional<PathSelector::EdgePair> PathSelector::search_pair(const Setup& setup,
                                                                 const PathQuery& query) const {
   const Tunnel& tunnel = *setup.tunnel;
@@ -69,21 +68,32 @@ std::optional<PathSelector::EdgePair> PathSelector::search_pair(const Setup& set
   const bool keeps_active = setup.is_request() || setup.moves_standby;
   const EdgeList kept_edges =
       get_edges_or_none(tunnel.find_lsp(keeps_active ? LspRole::kActive : LspRole::kStandby));
-  if (setup.kind != SetupKind::kReoptimization && !check_path(ted_.get_bandwidth(), query, kept_edges)) {
-    if (const std::optional<EdgeList> edges = search_counterpart(setup, query, kept_edges)) {
-      if (EdgePair pair = keeps_active ? EdgePair{kept_edges, *edges} : EdgePair{*edges, kept_edges};
-          is_acceptable(pair)) {
-        return pair;
-      }
+  const BandwidthView& view = ted_.get_bandwidth();
+  const auto count_preemptions = [&](const EdgePair& pair) {
+    return count_preempting_edges(view, query, pair.active) +
+           count_preempting_edges(view, query, pair.standby);
+  };
+  std::optional<EdgePair> best_pair;
+  const auto offer_pair = [&](EdgePair pair) {
+    if (is_acceptable(pair) && (!best_pair || count_preemptions(pair) < count_preemptions(*best_pair))) {
+      best_pair = std::move(pair);
     }
+  };
+  if (setup.kind != SetupKind::kReoptimization && !check_path(view, query, kept_edges)) {
+    if (const std::optional<EdgeList> edges = search_counterpart(setup, query, kept_edges)) {
+      offer_pair(keeps_active ? EdgePair{kept_edges, *edges} : EdgePair{*edges, kept_edges});
+    }
+  }
+  if (best_pair && (query.level != AdmissionLevel::kPreempt || count_preemptions(*best_pair) == 0)) {
+    return best_pair;
   }
   if (std::optional<ProtectedPair> paths =
-          find_protected_pair(ted_.get_finder(), ted_.get_bandwidth(), query)) {
-    if (EdgePair pair{std::move(paths->active.edges), std::move(paths->standby.edges)}; is_acceptable(pair)) {
-      return pair;
-    }
+          setup.is_optional() ? find_pair_for_optional_move(ted_.get_finder(), view, query,
+                                                            get_edges_or_none(tunnel.find_standby()))
+                              : find_protected_pair(ted_.get_finder(), view, query)) {
+    offer_pair({std::move(paths->active.edges), std::move(paths->standby.edges)});
   }
-  return std::nullopt;
+  return best_pair;
 }
 
 std::optional<EdgeList> PathSelector::search_counterpart(const Setup& setup, const PathQuery& query,
@@ -96,11 +106,18 @@ std::optional<EdgeList> PathSelector::search_counterpart(const Setup& setup, con
   if (setup.kind == SetupKind::kStandbyBuild && setup.trace.attempt_count == 0) {
     suggestion_query.level = AdmissionLevel::kIgnoreBandwidth;
   }
-  if (!check_path(view, suggestion_query, suggestion) &&
-      assess_diversity(view.get_graph(), kept_edges, suggestion) == Diversity::kNode) {
+  const bool admits_suggestion =
+      !check_path(view, suggestion_query, suggestion) &&
+      assess_diversity(view.get_graph(), kept_edges, suggestion) == Diversity::kNode;
+  const auto preemption_count =
+      admits_suggestion ? count_preempting_edges(view, suggestion_query, suggestion) : 0;
+  if (admits_suggestion && preemption_count == 0) {
     return suggestion;
   }
   std::optional<Path> path = find_disjoint_path(ted_.get_finder(), view, query, kept_edges);
+  if (admits_suggestion && (!path || preemption_count <= count_preempting_edges(view, query, path->edges))) {
+    return suggestion;
+  }
   const auto is_unstable = [&](EdgeIndex edge) { return view.get_graph().get_edge(edge).is_unstable; };
   if (path && std::ranges::any_of(path->edges, is_unstable)) {
     PathQuery stable_query = query;
@@ -128,17 +145,12 @@ bool PathSelector::is_acceptable_move(const Tunnel& tunnel, SetupKind kind, cons
   if (kind != SetupKind::kReoptimization) {
     return true;
   }
-  // The tunnel's credit admits the unstable links of its standby.
-  const auto is_new_unstable_edge = [&](EdgeIndex edge) {
-    return ted_.get_graph().get_edge(edge).is_unstable && std::ranges::count(present.active, edge) == 0;
-  };
   const auto get_metric = [this](const EdgeList& edges) { return ted_.measure_path(edges).metric; };
   const auto is_shorter = [&](const EdgeList& edges, const EdgeList& present_edges) {
     return get_metric(edges) <= compute_shorter_metric(get_metric(present_edges), kMinGainPercent);
   };
-  return std::ranges::none_of(pair.active, is_new_unstable_edge) &&
-         (is_shorter(pair.active, present.active) ||
-          (pair.active == present.active && is_shorter(pair.standby, present.standby)));
+  return is_shorter(pair.active, present.active) ||
+         (pair.active == present.active && is_shorter(pair.standby, present.standby));
 }
 
 bool PathSelector::has_shorter_pair(const Tunnel& tunnel) const {

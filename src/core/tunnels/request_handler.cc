@@ -282,21 +282,26 @@ void RequestHandler::handle_partner_result(const PartnerResult& result) {
                                                         code == ErrorCode::kLimitExceeded) {
     abandon_change(id, tl::unexpected(table_.make_partner_error(spec)));
   } else {  // This write has not started, and a repeat of both may succeed.
+    const std::string& partner = spec.constraints.diverse_from;
+    const bool is_root = result.root_failure.empty();
+    operation.root_failure =
+        is_root ? fmt::format("the write of \"{}\" failed with: {}", partner, result.error->message)
+                : result.root_failure;
+    const std::string cause =
+        is_root ? "its own write failed with: " + result.error->message : operation.root_failure;
     abandon_change(
-        id,
-        make_error(ErrorCode::kNotReady,
-                   fmt::format("diverse_from \"{}\" is not saved yet, because its own write failed with: {}",
-                               spec.constraints.diverse_from, result.error->message)));
+        id, make_error(ErrorCode::kNotReady,
+                       fmt::format("diverse_from \"{}\" is not saved yet, because {}", partner, cause)));
   }
 }
 
-void RequestHandler::record_victims(const ResvMessage& resv) {
-  queues_.at(resv.lsp.tunnel).front().victims.add_victims(resv);
+void RequestHandler::record_victims(const ResvMessage& resv, bool is_standby) {
+  queues_.at(resv.lsp.tunnel).front().victims.add_victims(resv, is_standby);
 }
 
-void RequestHandler::record_victims(const VictimListMessage& list) {
+void RequestHandler::record_victims(const VictimListMessage& list, bool is_standby) {
   Operation& operation = queues_.at(list.lsp.tunnel).front();
-  operation.victims.add_victims(list);
+  operation.victims.add_victims(list, is_standby);
   if (operation.victims.count_pending_names() == 0 && victim_waiters_.erase(operation.number) > 0) {
     save_signaled_request(list.lsp.tunnel, {});
   }
@@ -508,7 +513,8 @@ void RequestHandler::send_reply(Operation& operation, Reply reply) {
   victim_waiters_.erase(operation.number);
   group_waiters_.erase(operation.number);
   for (const std::uint64_t number : std::exchange(operation.dependent_numbers, {})) {
-    partner_results_.push_back({number, reply ? std::nullopt : std::optional(reply.error())});
+    partner_results_.push_back(
+        {number, reply ? std::nullopt : std::optional(reply.error()), operation.root_failure});
   }
   if (const std::optional<RequestId> request = std::exchange(operation.request, std::nullopt)) {
     context_.send_reply(*request, std::move(reply));

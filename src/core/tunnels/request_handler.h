@@ -31,8 +31,8 @@ class RequestHandler : HeadEndPart {
   void submit_write(RequestId request, TunnelWrite write);
 
   // Require an LSP of the tunnel's current write.
-  void record_victims(const ResvMessage& resv);
-  void record_victims(const VictimListMessage& list);
+  void record_victims(const ResvMessage& resv, bool is_standby);
+  void record_victims(const VictimListMessage& list, bool is_standby);
 
   // May erase the tunnel, so the caller keeps no reference to it.
   void finish_setup(SetupResult result);
@@ -63,8 +63,9 @@ class RequestHandler : HeadEndPart {
     TimePoint waiting_since = kNever;  // Its first setup counts the wait for a path from its arrival.
     bool needs_lsp = false;
     std::vector<std::uint64_t> dependent_numbers;  // Of the operations that wait for the tunnel that it adds.
-    std::optional<std::uint64_t> revision;         // Once the log has committed it.
-    std::optional<Reason> failure;                 // Why the last setup found no path.
+    std::string root_failure;  // The failed write at the start of the chain of partners that it waited for.
+    std::optional<std::uint64_t> revision;  // Once the log has committed it.
+    std::optional<Reason> failure;          // Why the last setup found no path.
     SetupTrace trace;
     VictimCollector victims;
   };
@@ -82,6 +83,7 @@ class RequestHandler : HeadEndPart {
   struct PartnerResult {
     std::uint64_t dependent_number;
     std::optional<CommandError> error;  // Of the partner. Without one, the partner is saved.
+    std::string root_failure;           // That of the partner.
   };
 
   void start_queued_operations(TunnelId id);

@@ -128,7 +128,8 @@ struct Queued {
 // For a Resv or a PathErr.
 struct Signaling {
   ReserveMode admission = ReserveMode::kUnreservedOnly;
-  EdgeList pending_edges;  // Where the TED counts the LSP until its answer arrives.
+  EdgeList pending_edges;            // Where the TED counts the LSPs until the first answer arrives.
+  std::size_t unanswered_count = 1;  // 2 for both LSPs of a protected tunnel.
 };
 
 // For the reports on Setup::unconfirmed_edges.
@@ -184,16 +185,18 @@ struct Setup : SetupGoal {
   std::vector<EdgeIndex> full_edges;         // All that have ever refused an attempt for their bandwidth.
   std::vector<EdgeIndex> unconfirmed_edges;  // Those of the latest ledger queries.
   std::uint32_t refusal_confirmation_count = 0;
+  std::string refusal_message;  // About the latest refusal, if the bandwidth of the link does not explain it.
   TimePoint explain_at = kNever;      // When to compute the reason for which the tunnel stays down.
   TimePoint claiming_since = kNever;  // See LinkUpHoldDown::set_claim.
 
   std::vector<Displacement> displacements;
   TimePoint displacement_time = kNever;  // When partners last began to move, unless they failed a request.
 
-  std::optional<Lsp> lsp;  // Of the current attempt: from its Path until it is permitted or has failed.
+  // Of the current attempt: from its Path until it is permitted or has failed. Standby holds the second LSP
+  // of an attempt that has two.
+  std::optional<Lsp> lsp;
   std::vector<PartnerMove> partner_moves;  // The moves that make `lsp` diverse.
   bool signals_standby = false;            // `lsp` is to be the standby.
-  Route next_route;                        // Of the active LSP that follows that one, if any.
   TimePoint last_attempt;
   SetupTrace trace;
 

@@ -96,23 +96,23 @@ std::optional<SetupResult> SetupEngine::handle_resv(Setup& setup, ResvMessage re
   if (!setup.is_in<setup_state::Signaling>()) {
     return std::nullopt;
   }
-  if (signaler_.record_resv(setup, std::move(resv))) {
-    return check_reserved_lsp(setup);
+  if (!signaler_.record_resv(setup, std::move(resv))) {
+    retry_setup(setup);
+    return std::nullopt;
   }
-  retry_setup(setup);
-  return std::nullopt;
+  return std::get<setup_state::Signaling>(setup.state).unanswered_count == 0 ? check_reserved_lsp(setup)
+                                                                             : std::nullopt;
 }
 
 // Constraints and partners may have changed since the search. The partners that must move do so only now that
 // the LSP is reserved, so a request that is refused has moved no partner.
 std::optional<SetupResult> SetupEngine::check_reserved_lsp(Setup& setup) {
-  if (selector_.is_permitted(*setup.tunnel, *setup.lsp)) {
-    if (!setup.next_route.empty()) {
-      if (!signaler_.send_next_path(setup)) {
-        retry_setup(setup);
-      }
-      return std::nullopt;
-    }
+  const auto is_permitted = [&](std::span<const TunnelId> ignored) {
+    return std::ranges::all_of(SetupSignaler::list_lsps(setup), [&](const Lsp* lsp) {
+      return selector_.is_permitted(*setup.tunnel, *lsp, ignored);
+    });
+  };
+  if (is_permitted({})) {
     if (!setup.swap_lsp) {
       return finish_setup(setup);
     }
@@ -126,7 +126,7 @@ std::optional<SetupResult> SetupEngine::check_reserved_lsp(Setup& setup) {
     return table_.find(id) != nullptr && table_.find(id)->is_idle();
   };
   if (setup.is_in<setup_state::Signaling>() && !setup.lsp->is_swap && !ids.empty() &&
-      std::ranges::all_of(ids, is_idle) && selector_.is_permitted(*setup.tunnel, *setup.lsp, ids)) {
+      std::ranges::all_of(ids, is_idle) && is_permitted(ids)) {
     diversity_.start_partner_moves(setup);
   }
   if (std::ranges::any_of(setup.partner_moves,
@@ -213,20 +213,21 @@ void SetupEngine::handle_selected_path(Setup& setup, SelectedPath path) {
   // Late routers hold the Path, the Resv, and the victim's notice and teardown, each for half of the batching
   // delay on average, and then the commit. A claim that outlasts its request would take the victim down in
   // vain.
-  const Duration claim_delay = (2 * std::ssize(path.edges) + 3) * context_.overload.get_batching_delay();
+  const Duration claim_delay = (2 * std::max(std::ssize(path.edges), std::ssize(path.standby_edges)) + 3) *
+                               context_.overload.get_batching_delay();
   const bool is_too_late = setup.is_request() && claim_delay > Duration{} &&
                            get_now() + claim_delay > setup.started + settings_.timers.request_timeout;
   // The first attempts after a cut do not wait for ledger reports to avoid a drain.
   const bool confirms_drain =
       setup.is_restoration() && setup.was_blocked && ted_.count_drained(path.edges) > 0;
-  if (hold_down_.must_yield(setup, path.edges)) {
+  if (hold_down_.must_yield(setup, path.list_all_edges())) {
     queue_.mark_blocked(setup);
     setup.round.confirmation_start = kNever;
     queue_.set_state(setup, setup_state::HoldDown{}, get_now() + kYieldInterval);
   } else if (preempts && get_now() < setup.preempt_from) {
     prepare_preemption(setup, path);
-  } else if (preempts && is_too_late) {
-    queue_.set_state(setup, setup_state::HoldDown{}, get_now() + settings_.timers.request_timeout);
+  } else if (preempts && is_too_late) {  // The batching may end in time.
+    queue_.set_state(setup, setup_state::HoldDown{}, get_now() + kYieldInterval);
   } else if (path.partner_order == PartnerOrder::kBeforePath) {
     displace_partners(setup, path);
   } else if ((!preempts && !confirms_drain) ||
@@ -259,7 +260,7 @@ void SetupEngine::displace_partners(Setup& setup, const SelectedPath& path) {
   const bool preempts = path.admission == ReserveMode::kPreempt;
   if (begin_confirmation(setup)) {
     std::vector<EdgeIndex> edges =
-        list_unconfirmed_free_bandwidth(ted_, path.edges, setup.round.confirmation_start);
+        list_unconfirmed_free_bandwidth(ted_, path.list_all_edges(), setup.round.confirmation_start);
     if (preempts) {
       std::ranges::copy(selector_.list_unconfirmed_edges(setup, LedgerQueryReason::kOutage),
                         std::back_inserter(edges));
@@ -298,7 +299,14 @@ std::optional<SetupResult> SetupEngine::handle_search_failure(Setup& setup) {
       }
       break;
   }
-  if (!is_waiting) {
+  if (is_waiting) {
+    return std::nullopt;
+  }
+  // The owners confirm the obstacles of the present TED, which may have gained a path since the search.
+  if (!setup.is_restoration() && setup.improvement_count != queue_.get_improvement_count() &&
+      !has_expired(setup, get_now()) && selector_.has_path(setup)) {
+    queue_.wake_setup(setup);
+  } else {
     queue_.set_state(setup, setup_state::Queued{{SearchStage::kExplanation}});
   }
   return std::nullopt;
@@ -320,6 +328,11 @@ std::optional<SetupResult> SetupEngine::handle_explanation(Setup& setup, Reason 
   if (diversity_.move_partners_back(setup)) {
     queue_.set_state(setup, setup_state::AwaitingPartner{});
     return std::nullopt;
+  }
+  // Without blocking links, the TED has a path, and only a refusal can tell why the setup has none.
+  if (reason.code == ReasonCode::kInsufficientBandwidth && reason.blocking_links.empty() &&
+      !setup.refusal_message.empty()) {
+    reason.message = setup.refusal_message;
   }
   if (!setup.is_restoration()) {
     return finish_setup(setup, std::move(reason));

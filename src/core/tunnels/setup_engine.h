@@ -31,7 +31,8 @@ class SetupEngine : HeadEndPart {
   void cancel_setup(Setup* setup);
   // Tears down the standby that a client's request has reserved, if there is one.
   void release_change_standby(Tunnel& tunnel) {
-    if (tunnel.standby) {
+    if (tunnel.standby && tunnel.standby->change_lsp) {
+      tunnel.released.add_lsp(*tunnel.standby->change_lsp, get_now(), settings_.timers);
       signaler_.release_reserved_standby(tunnel, tunnel.standby->change_lsp);
     }
   }

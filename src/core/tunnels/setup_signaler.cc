@@ -1,5 +1,9 @@
 #include "core/tunnels/setup_signaler.h"
 
+#include <fmt/core.h>
+
+#include <ranges>
+
 #include "core/paths/edge_filter.h"
 
 namespace pomona {
@@ -16,11 +20,36 @@ bool is_preempting(const Setup& setup) {
 
 }  // namespace
 
+absl::InlinedVector<Lsp*, 2> SetupSignaler::list_lsps(Setup& setup) {
+  if (const std::unique_ptr<Standby>& standby = setup.tunnel->standby;
+      standby && standby->get_reserved_lsp(setup)) {
+    return {&*standby->get_reserved_lsp(setup), &*setup.lsp};
+  }
+  return {&*setup.lsp};
+}
+
+Lsp& SetupSignaler::get_lsp(Setup& setup, LspId id) {
+  return setup.lsp->id == id ? *setup.lsp : *list_lsps(setup).front();
+}
+
+Lsp SetupSignaler::make_lsp(const Setup& setup, const SelectedPath& path, const EdgeList& edges) {
+  return {.id = {setup.tunnel->id, ++last_lsp_id_},
+          .demand = setup.demand,
+          .edges = edges,
+          .route = ted_.make_route(edges),
+          .is_repairable = !path.is_head_end_routed,
+          .delay_digest = ted_.compute_delay_digest(edges),
+          .is_swap = path.partner_order == PartnerOrder::kSwap};
+}
+
 void SetupSignaler::send_path(Setup& setup, SelectedPath path) {
   Tunnel& tunnel = *setup.tunnel;
-  const TimePoint timer = get_now() + 2 * ted_.measure_path(path.edges).delay + get_timeout(setup, path);
-  // The own link needs no estimate, and a link shared with another own LSP takes little or nothing more.
+  const Duration delay =
+      std::max(ted_.measure_path(path.edges).delay, ted_.measure_path(path.standby_edges).delay);
+  const TimePoint timer = get_now() + 2 * delay + get_timeout(setup, path);
+  // An own link needs no estimate, and a link shared with another own LSP takes little or nothing more.
   EdgeList pending_edges(path.edges.begin() + 1, path.edges.end());
+  std::ranges::copy(path.standby_edges | std::views::drop(1), std::back_inserter(pending_edges));
   tunnel.for_each_lsp([&](const Lsp& own, LspRole /*role*/) {
     const auto is_shared = [&](EdgeIndex edge) { return std::ranges::count(own.edges, edge) > 0; };
     pending_edges.erase(std::ranges::remove_if(pending_edges, is_shared).begin(), pending_edges.end());
@@ -28,15 +57,11 @@ void SetupSignaler::send_path(Setup& setup, SelectedPath path) {
   pending_edge_count_ += pending_edges.size();
   ted_.add_pending(pending_edges, setup.demand->spec.bandwidth_mbps);
 
-  setup.lsp = {{tunnel.id, ++last_lsp_id_},
-               setup.demand,
-               path.edges,
-               ted_.make_route(path.edges),
-               !path.is_head_end_routed,
-               ted_.compute_delay_digest(path.edges)};
-  setup.lsp->is_swap = path.partner_order == PartnerOrder::kSwap;
+  if (!path.standby_edges.empty()) {
+    tunnel.get_or_add_standby().get_reserved_lsp(setup) = make_lsp(setup, path, path.standby_edges);
+  }
+  setup.lsp = make_lsp(setup, path, path.edges);
   setup.signals_standby = path.is_standby;
-  setup.next_route = ted_.make_route(path.next_edges);
   ++attempt_count_;
   setup.trace.queueing = setup.trace.attempt_count++ == 0 ? get_now() - setup.started : setup.trace.queueing;
   setup.trace.used_plan =
@@ -47,24 +72,19 @@ void SetupSignaler::send_path(Setup& setup, SelectedPath path) {
   setup.round.partner_move_count += setup.partner_moves.empty() ? 0 : 1;
   table_.update_edge_index(tunnel);
   diversity_.handle_lsp_added(tunnel);
-  queue_.set_state(setup, setup_state::Signaling{path.admission, std::move(pending_edges)}, timer);
-  signaling_.start_setup(make_path_message(setup, path));
+  const auto lsps = list_lsps(setup);
+  queue_.set_state(setup, setup_state::Signaling{path.admission, std::move(pending_edges), lsps.size()},
+                   timer);
+  for (const Lsp* lsp : lsps) {
+    PathMessage message = make_path_message(setup, path, *lsp);
+    if (lsps.size() > 1) {
+      message.sibling_lsp_id = (lsp == lsps.front() ? lsps.back() : lsps.front())->id.lsp_id;
+    }
+    signaling_.start_setup(std::move(message));
+  }
   if (setup.lsp->is_swap) {
     diversity_.start_swap(setup);
   }
-}
-
-bool SetupSignaler::send_next_path(Setup& setup) {
-  SelectedPath path{.edges = ted_.resolve_route(table_.get_own_id(), setup.next_route),
-                    .admission = std::get<setup_state::Signaling>(setup.state).admission,
-                    .is_head_end_routed = true};
-  const auto is_usable = [this](EdgeIndex edge) { return ted_.get_graph().get_edge(edge).is_usable; };
-  if (path.edges.size() != setup.next_route.size() || !std::ranges::all_of(path.edges, is_usable)) {
-    return false;
-  }
-  setup.tunnel->get_or_add_standby().get_reserved_lsp(setup) = std::exchange(setup.lsp, std::nullopt);
-  send_path(setup, std::move(path));
-  return true;
 }
 
 // At worst, a Resv waits for the victims of one link after the other. After a timeout, the TED may have
@@ -74,17 +94,18 @@ Duration SetupSignaler::get_timeout(const Setup& setup, const SelectedPath& path
     return kMaxSignalingTime;
   }
   const BandwidthView& bandwidth = ted_.get_bandwidth();
-  const auto claim_count = std::ranges::count_if(path.edges, [&](EdgeIndex edge) {
+  const auto claim_count = std::ranges::count_if(path.list_all_edges(), [&](EdgeIndex edge) {
     return setup.has_timed_out || bandwidth.get_free_mbps(edge) < setup.demand->spec.bandwidth_mbps;
   });
   return kClaimTimeout * std::max<Duration::rep>(claim_count, 1) + context_.overload.get_timeout_grace();
 }
 
-PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedPath& path) const {
+PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedPath& path,
+                                             const Lsp& lsp) const {
   const DrainUse drain_use = setup.get_policy().drain_use;
   const std::uint32_t failure_count = setup.round.failure_count;
   PathMessage message{
-      .lsp = setup.lsp->id,
+      .lsp = lsp.id,
       .name = {settings_.name, setup.tunnel->name},
       .head_end = table_.get_own_id(),
       .tail_end = setup.demand->tail_end,
@@ -102,15 +123,15 @@ PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedP
       .awaits_forwarder = setup.is_request() || setup.is_move(),
       .is_restoration = setup.is_restoration(),
       .detour_budget = path.detour_budget,
-      .explicit_route = setup.lsp->route,
+      .explicit_route = lsp.route,
       .constraints = setup.demand->constraints};
   const Graph& graph = ted_.get_graph();
-  for (const EdgeIndex index : path.edges) {
+  for (const EdgeIndex index : lsp.edges) {
     const Edge& edge = graph.get_edge(index);
     if (edge.is_drained) {
       message.known_drained_links.push_back(graph.get_details(index).link);
     }
-    if (enters_drained_transit(graph, edge, graph.get_edge(path.edges.back()).to)) {
+    if (enters_drained_transit(graph, edge, graph.get_edge(lsp.edges.back()).to)) {
       message.known_drained_routers.push_back(graph.get_node(edge.to).id);
     }
   }
@@ -118,7 +139,8 @@ PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedP
 }
 
 bool SetupSignaler::record_resv(Setup& setup, ResvMessage resv) {
-  Lsp& lsp = *setup.lsp;
+  Lsp& lsp = get_lsp(setup, resv.lsp);
+  --std::get<setup_state::Signaling>(setup.state).unanswered_count;
   clear_pending_edges(setup);
   if (!resv.recorded_route.empty()) {  // A detour used another router's TED.
     record_detour(lsp, resv.recorded_route);
@@ -152,8 +174,9 @@ void SetupSignaler::record_detour(const Lsp& lsp, const Route& recorded_route) {
 }
 
 void SetupSignaler::record_path_error(Setup& setup, const PathErrMessage& error) {
-  record_detour(*setup.lsp, error.recorded_route);
-  const EdgeIndex edge = ted_.record_path_error(setup.lsp->edges, error);
+  const Lsp& lsp = get_lsp(setup, error.lsp);
+  record_detour(lsp, error.recorded_route);
+  const EdgeIndex edge = ted_.record_path_error(lsp.edges, error);
   if (setup.last_attempt < diversity_.get_release_time(setup)) {
     return;  // The Path may have overtaken the teardown of a displaced partner.
   }
@@ -167,14 +190,35 @@ void SetupSignaler::record_path_error(Setup& setup, const PathErrMessage& error)
        !is_preempting(setup));
   const bool is_last_resort =
       error.reason == ReasonCode::kDrained && setup.get_policy().drain_use == DrainUse::kLastAttempt;
-  if (edge != kNoEdge && !is_explained_by_feedback && !is_last_resort) {
+  setup.refusal_message.clear();
+  if (edge != kNoEdge &&
+      (error.limit != RouterLimit::kNone || (!is_explained_by_feedback && !is_last_resort))) {
     setup.round.refusing_edges.push_back(edge);
+    setup.refusal_message = describe_refusal(error, edge);
   }
   if (error.reason != ReasonCode::kLinkDown) {
     setup.tunnel->released.clear();  // Other tunnels have taken that bandwidth.
   } else if (setup.route_source == RouteSource::kFailedLsp || setup.kind == SetupKind::kStart) {
     setup.has_tried_suggestion = false;  // The last path may not have returned in full.
   }
+}
+
+std::string SetupSignaler::describe_refusal(const PathErrMessage& error, EdgeIndex edge) const {
+  const Edge& fields = ted_.get_graph().get_edge(edge);
+  const std::string link = ted_.describe_link(edge);
+  switch (error.limit) {
+    case RouterLimit::kOwnerLabels:
+    case RouterLimit::kFarEndLabels:
+      return fmt::format("router {} has no free labels for a path over {}",
+                         ted_.get_graph().get_router_name(
+                             error.limit == RouterLimit::kOwnerLabels ? fields.from : fields.to),
+                         link);
+    case RouterLimit::kVictims:
+      return fmt::format("a preemption on {} needs more than the limit of {} victims", link, kMaxVictimCount);
+    case RouterLimit::kNone:
+      break;
+  }
+  return fmt::format("{} has refused the reservation, although the database shows room there", link);
 }
 
 bool SetupSignaler::record_timeout(Setup& setup) {
@@ -203,7 +247,6 @@ void SetupSignaler::release_lsp(Setup& setup) {
 void SetupSignaler::release_reserved_standby(Tunnel& tunnel, std::optional<Lsp>& lsp) {
   if (lsp) {
     signaling_.tear_down(lsp->id);
-    tunnel.released.add_lsp(*lsp, get_now(), settings_.timers);
     lsp.reset();
     diversity_.wake_partners(tunnel);
   }

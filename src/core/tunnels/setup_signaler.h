@@ -18,15 +18,14 @@ class SetupSignaler : HeadEndPart {
 
   // Takes `setup` from the state Queued to the state Signaling.
   void send_path(Setup& setup, SelectedPath path);
-  // Keeps the reserved standby setup.lsp, and signals setup.next_route. Returns false if that has lost a
-  // link.
-  [[nodiscard]] bool send_next_path(Setup& setup);
   // Returns false if the LSP has a link that the TED lacks.
   [[nodiscard]] bool record_resv(Setup& setup, ResvMessage resv);
   void record_path_error(Setup& setup, const PathErrMessage& error);
+  // Returns the LSPs of the current attempt. Requires setup.lsp.
+  [[nodiscard]] static absl::InlinedVector<Lsp*, 2> list_lsps(Setup& setup);
   // The timer of the attempt has expired. Returns false if the attempt has got more time.
   [[nodiscard]] bool record_timeout(Setup& setup);
-  // Tears down setup.lsp, if there is one, and the standby that the setup has reserved before it.
+  // Tears down setup.lsp, if there is one, and the standby of the same attempt.
   void release_lsp(Setup& setup);
 
   // Tears down an element of Standby that waits for its activation, if it is set.
@@ -40,7 +39,11 @@ class SetupSignaler : HeadEndPart {
 
  private:
   [[nodiscard]] Duration get_timeout(const Setup& setup, const SelectedPath& path) const;
-  [[nodiscard]] PathMessage make_path_message(const Setup& setup, const SelectedPath& path) const;
+  [[nodiscard]] PathMessage make_path_message(const Setup& setup, const SelectedPath& path,
+                                              const Lsp& lsp) const;
+  [[nodiscard]] Lsp make_lsp(const Setup& setup, const SelectedPath& path, const EdgeList& edges);
+  [[nodiscard]] static Lsp& get_lsp(Setup& setup, LspId id);
+  [[nodiscard]] std::string describe_refusal(const PathErrMessage& error, EdgeIndex edge) const;
   void record_detour(const Lsp& lsp, const Route& recorded_route);
   void clear_pending_edges(Setup& setup);
 

@@ -30,7 +30,7 @@ using Variant = std::variant<Missing, Ready, Unconfirmed>;
 
 struct Standby {
   standby_state::Variant state;  // TunnelLifecycle changes the alternative.
-  // A setup of two paths reserves the standby first. It waits here until the other LSP becomes active.
+  // A setup of two paths keeps its standby here, from its Path until the other LSP becomes active.
   std::optional<Lsp> change_lsp;
   std::optional<Lsp> reroute_lsp;
   Route suggested_route;   // From a path hint or a backup. The next build tries it first.

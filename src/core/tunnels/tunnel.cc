@@ -56,7 +56,7 @@ const Lsp* Tunnel::find_lsp(LspRole role) const {
   if (role == LspRole::kUncommitted) {
     return uncommitted.get();
   }
-  if (is_attempt(role)) {
+  if (role == LspRole::kReroute || role == LspRole::kChange) {
     const Setup* setup = find_setup(role);
     return setup != nullptr && setup->lsp ? &*setup->lsp : nullptr;
   }

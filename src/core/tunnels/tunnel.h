@@ -18,10 +18,6 @@ enum class LspRole : std::uint8_t {
   kChangeStandby,   // Standby::change_lsp.
 };
 
-inline bool is_attempt(LspRole role) {
-  return role == LspRole::kReroute || role == LspRole::kChange;
-}
-
 // The owner of `link` asks the tunnel to leave its direction `edge`.
 struct MoveRequest {
   LinkId link{};
@@ -112,9 +108,12 @@ struct Tunnel {
   // Whether it can move, and no other LSP is on its way.
   [[nodiscard]] bool is_idle() const { return can_move() && !uncommitted && !(change && change->lsp); }
 
-  // Requires is_attempt(role). Returns nullptr if there is no such setup.
+  // Returns the running setup whose attempt has an LSP of `role`, or nullptr.
   [[nodiscard]] Setup* find_setup(LspRole role) const {
-    return (role == LspRole::kChange ? change : reroute).get();
+    if (role == LspRole::kChange || role == LspRole::kChangeStandby) {
+      return change.get();
+    }
+    return role == LspRole::kReroute || role == LspRole::kRerouteStandby ? reroute.get() : nullptr;
   }
   // Returns nullptr if no LSP has `role`.
   [[nodiscard]] const Lsp* find_lsp(LspRole role) const;

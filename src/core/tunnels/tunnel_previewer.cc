@@ -120,20 +120,21 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
   const SearchCounts counts(ted_);
   const Selection selection = select_path(preview);
   counts.record_step(setup, preview.cursor);
-  if (await_confirmation(setup, selection)) {
+  // The TED may have gained a path since the steps that have failed.
+  if (await_confirmation(setup, selection) ||
+      (std::holds_alternative<NoPath>(selection) && selector_.has_path(setup))) {
     preview.cursor = setup.make_first_cursor();
     setup.has_truncated_search = false;
     return std::nullopt;
   }
   if (const auto* path = std::get_if<SelectedPath>(&selection)) {
-    const EdgeList& edges = path->is_standby ? path->next_edges : path->edges;
-    const PathCost cost = ted_.measure_path(edges);
-    return PathPreview{ted_.get_link_names(edges),
+    const PathCost cost = ted_.measure_path(path->edges);
+    return PathPreview{ted_.get_link_names(path->edges),
                        cost.metric,
                        cost.delay,
                        path->admission == ReserveMode::kPreempt,
                        settings_.max_tunnels,
-                       ted_.get_link_names(path->is_standby ? path->edges : EdgeList())};
+                       ted_.get_link_names(path->standby_edges)};
   }
   if (const auto* reason = std::get_if<Reason>(&selection)) {
     return tl::unexpected(make_no_path_error(*reason, setup.has_truncated_search));

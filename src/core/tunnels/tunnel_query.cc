@@ -40,7 +40,8 @@ TunnelQuery::TunnelQuery(const HeadEndPart& part, const Tunnel& tunnel, const De
   };
   tunnel.for_each_lsp([&](const Lsp& lsp, LspRole role) {
     for (const EdgeIndex edge : lsp.edges) {
-      if (!is_attempt(role) || (!has_refused(tunnel.change, edge) && !has_refused(tunnel.reroute, edge))) {
+      if (tunnel.find_setup(role) == nullptr ||
+          (!has_refused(tunnel.change, edge) && !has_refused(tunnel.reroute, edge))) {
         add_credit(
             {edge, lsp.demand->spec.bandwidth_mbps, lsp.demand->spec.priority, edge == lsp.edges.back()});
       }

@@ -9,35 +9,45 @@ namespace pomona {
 
 class VictimCollector {
  public:
-  void add_victims(const VictimListMessage& list) {
-    add_names(list.lsp, list.victims, -std::ssize(list.victims));
+  // An attempt of a protected tunnel has two LSPs.
+  void add_victims(const VictimListMessage& list, bool is_standby) {
+    add_names(is_standby ? standby_ : active_, list.lsp, list.victims, -std::ssize(list.victims));
   }
-  void add_victims(const ResvMessage& resv) {
-    resv_names_ = resv.victims;
-    add_names(resv.lsp, {}, resv.victim_count);
+  void add_victims(const ResvMessage& resv, bool is_standby) {
+    LspProgress& progress = is_standby ? standby_ : active_;
+    progress.resv_names = resv.victims;
+    add_names(progress, resv.lsp, {}, resv.victim_count);
   }
 
   [[nodiscard]] bool has_victims() const { return !names_.empty() || count_pending_names() > 0; }
   [[nodiscard]] std::vector<TunnelName> list_names() const { return {names_.begin(), names_.end()}; }
-  // The names that the Resv of the last attempt has overtaken.
+  // The names that the Resvs of the last attempt have overtaken.
   [[nodiscard]] std::uint32_t count_pending_names() const {
-    return static_cast<std::uint32_t>(std::max<std::int64_t>(pending_count_, 0));
+    return static_cast<std::uint32_t>(std::max<std::int64_t>(active_.pending_count, 0) +
+                                      std::max<std::int64_t>(standby_.pending_count, 0));
   }
 
  private:
-  void add_names(LspId lsp, std::span<const TunnelName> names, std::int64_t pending_change) {
+  struct LspProgress {
+    LspId lsp;
+    std::vector<TunnelName> resv_names;  // Not listed while they may be among the pending names.
+    std::int64_t pending_count = 0;      // Negative until the Resv has arrived.
+  };
+
+  void add_names(LspProgress& progress, LspId lsp, std::span<const TunnelName> names,
+                 std::int64_t pending_change) {
     names_.insert(names.begin(), names.end());
-    pending_count_ = (std::exchange(lsp_, lsp) == lsp ? pending_count_ : 0) + pending_change;
-    if (pending_count_ <= 0) {
-      names_.insert(resv_names_.begin(), resv_names_.end());
-      resv_names_.clear();
+    progress.pending_count =
+        (std::exchange(progress.lsp, lsp) == lsp ? progress.pending_count : 0) + pending_change;
+    if (progress.pending_count <= 0) {
+      names_.insert(progress.resv_names.begin(), progress.resv_names.end());
+      progress.resv_names.clear();
     }
   }
 
   absl::btree_set<TunnelName> names_;
-  std::vector<TunnelName> resv_names_;  // Not listed while they may be among the pending names.
-  LspId lsp_;
-  std::int64_t pending_count_ = 0;  // Negative until the Resv has arrived.
+  LspProgress active_;
+  LspProgress standby_;
 };
 
 }  // namespace pomona

@@ -263,5 +263,22 @@ TEST_F(PathPreviews, BurstOfRefusedPreviewsSharesItsQueries) {
   EXPECT_EQ(datagram_count, 6);
 }
 
+TEST_F(Requests, ErrorInAChainOfPartnersQuotesOnlyTheRootCause) {
+  start_network(make_diamond());
+  get_network().set_disk_health("a", DiskHealth::kStalled);
+  PendingReply reply = submit_put("a/t0", {.tail_end = "d", .bandwidth_mbps = 1});
+  for (int index = 1; index < 50; ++index) {
+    reply = submit_put("a/t" + std::to_string(index),
+                       {.tail_end = "d",
+                        .bandwidth_mbps = 1,
+                        .constraints = {.diverse_from = "t" + std::to_string(index - 1)}});
+  }
+  const std::string message = wait_for_reply(reply).error().message;
+  EXPECT_THAT(message, testing::StartsWith(
+                           R"(diverse_from "t48" is not saved yet, because the write of "t0" failed)"));
+  EXPECT_LT(message.size(), 300);
+  get_network().set_disk_health("a", DiskHealth::kHealthy);
+}
+
 }  // namespace
 }  // namespace pomona

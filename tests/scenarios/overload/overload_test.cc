@@ -441,6 +441,20 @@ TEST_F(OverloadTest, RequestThatTimesOutOnLateRoutersLeavesItsVictimUp) {
   add_tunnel("a/t", spec);
 }
 
+TEST_F(OverloadTest, PreemptingRequestGoesOnOnceItsHeadEndRunsOnTime) {
+  std::vector<ScenarioLink> links;
+  for (int index = 0; index < 20; ++index) {
+    links.push_back({get_name(index) + get_name(index + 1)});
+  }
+  start_network(links);
+  add_tunnel("t/victim", {.tail_end = "u", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+  run_with_late_routers(3s);
+  const PendingReply reply = submit_put("a/t", {.tail_end = "u", .bandwidth_mbps = 1000, .priority = 0});
+  run_with_late_routers(1500ms);
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+}
+
 TEST_F(OverloadTest, OverdueEvidenceAddsNoKeepalivesUntilThereIsNewerEvidence) {
   start_network({{"ab"}, {"bc"}, {"cd"}, {"be"}, {"bf"}}, {.timers = {.hold_time = 3s}});
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1});

@@ -22,6 +22,16 @@ class StandbyPath : public Scenario {
     start_network({{"ab"}, {"bd"}, {"ac", 1000, 20}, {"cd", 1000, 20}, {"ae", 1000, 30}, {"ed", 1000, 30}});
   }
 
+  void make_unstable(const std::string& link) {
+    for (int count = 0; count < 2; ++count) {
+      cut_link(link);
+      run_for(500ms);
+      repair_link(link);
+      run_for(4s);
+    }
+    ASSERT_TRUE(get_link(link).is_unstable);
+  }
+
   // The links of the active path of a/t, and after a bar those of its standby path.
   std::string get_paths() {
     const TunnelView view = get_tunnel("a/t");
@@ -143,6 +153,32 @@ TEST_F(StandbyPath, DoesNotSwitchBackToAnUnstableLink) {
   EXPECT_EQ(get_paths(), "ac cd | ab bd");
   run_for(20min);
   EXPECT_EQ(get_paths(), "ab bd | ac cd");
+}
+
+TEST_F(StandbyPath, ReturnsToAStablePathBesideAShorterUnstableStandby) {
+  start_three_paths();
+  add_tunnel("a/t", make_protected_spec());
+  make_unstable("bd");
+  cut_link("cd");
+  wait_for_convergence();
+  ASSERT_EQ(get_paths(), "ae ed | ab bd");
+  repair_link("cd");
+  wait_for_convergence();
+  EXPECT_EQ(get_paths(), "ac cd | ab bd");
+}
+
+TEST_F(StandbyPath, CongestionReliefMakesNoUnstableLinkActive) {
+  start_network({{"ad"}, {"au"}, {"uv"}, {"vd"}, {"ud", 1000, 30}, {"av", 1000, 40}});
+  make_unstable("au");
+  cut_link("av");
+  add_tunnel("a/t", make_protected_spec(400));
+  repair_link("av");
+  ASSERT_TRUE(run_command("a", SwitchTunnel{"t"}) && run_command("a", SwitchTunnel{"t"}));
+  wait_for_convergence();
+  ASSERT_EQ(get_paths(), "ad | au uv vd");
+  set_load("ad", 900);
+  wait_for_convergence();
+  EXPECT_EQ(get_paths(), "av vd | au ud");
 }
 
 TEST_F(StandbyPath, PreemptionOfEitherPathLeavesTheTunnelUp) {

@@ -12,7 +12,8 @@ const LinkId link_bc = make_link_id("bc");
 // The chain a - b - c. Link ab holds 1000 Mbit/s and link bc 500.
 class SignalingTest : public testing::Test {
  protected:
-  LspId start_setup(const std::string& name, Mbps bandwidth_mbps, Priority priority = kLowestPriority) {
+  LspId start_setup(const std::string& name, Mbps bandwidth_mbps, Priority priority = kLowestPriority,
+                    bool is_restoration = false) {
     const LspId lsp{make_tunnel_id(make_router_id("a"), name), ++last_lsp_id};
     a.signaling.start_setup({.lsp = lsp,
                              .name = {"a", name},
@@ -21,6 +22,7 @@ class SignalingTest : public testing::Test {
                              .bandwidth_mbps = bandwidth_mbps,
                              .priority = priority,
                              .admission = ReserveMode::kPreempt,
+                             .is_restoration = is_restoration,
                              .explicit_route = {link_ab, link_bc}});
     return lsp;
   }
@@ -105,6 +107,32 @@ TEST_F(SignalingTest, ResvWaitsUntilTheVictimIsTornDown) {
   a.signaling.tear_down(victim);
   EXPECT_THAT(std::get<ResvMessage>(deliver_all().at(0)).victims, ElementsAre(TunnelName{"a", "victim"}));
   EXPECT_THAT(get_reserved_mbps(), ElementsAre(300, 300));
+}
+
+TEST_F(SignalingTest, LastLabelsAreLeftToRestorations) {
+  LabelAllocator& labels = c.signaling.get_hops().get_allocator();
+  labels.enter_range();
+  while (!labels.has_only_reserve()) {
+    labels.allocate_label();
+  }
+  start_setup("request", 100);
+  const auto error = std::get<PathErrMessage>(deliver_all().at(0));
+  EXPECT_EQ(error.limit, RouterLimit::kFarEndLabels);
+  EXPECT_EQ(error.hop_index, 1);
+
+  start_setup("saved", 100, kLowestPriority, /*is_restoration=*/true);
+  EXPECT_TRUE(std::holds_alternative<ResvMessage>(deliver_all().at(0)));
+}
+
+TEST_F(SignalingTest, RefusalNamesTheLimitOfVictims) {
+  constexpr auto kReservableMbps = static_cast<Mbps>(kMaxVictimCount) + 1;
+  a.ledger.configure(
+      {{{.name = "ab", .capacity_mbps = kReservableMbps, .reservable_mbps = kReservableMbps}}});
+  for (std::uint64_t index = 0; index <= kMaxVictimCount; ++index) {
+    ASSERT_TRUE(a.ledger.reserve(link_ab, {.lsp = {TunnelId{index}, 1}, .bandwidth_mbps = 1}));
+  }
+  start_setup("claimant", kReservableMbps, 0);
+  EXPECT_EQ(std::get<PathErrMessage>(deliver_all().at(0)).limit, RouterLimit::kVictims);
 }
 
 TEST_F(SignalingTest, ProbeFollowsTheLabels) {
