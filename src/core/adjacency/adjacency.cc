@@ -216,6 +216,14 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
 
 void Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
   Connection& connection = *connection_;
+  const AgeCarrier carrier = frame.lsp_ages().empty() ? AgeCarrier::kStream : choose_age_carrier(frame, now);
+  if (carrier != AgeCarrier::kStream) {
+    connection.repeated_ages.assign(frame.lsp_ages().begin(), frame.lsp_ages().end());
+  }
+  if (carrier == AgeCarrier::kDatagrams) {
+    connection.pacer.get_window().expect_datagrams(measure_age_bytes(frame));
+    frame.clear_lsp_ages();
+  }
   connection.pacer.finish_frame(frame, now, may_send_payload());
   connection.restart.finish_frame(frame, is_signaling_sent());
   connection.sent_signaling_count += has_signaling_part(frame) ? 1 : 0;
@@ -234,9 +242,6 @@ void Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
     frame.mutable_lease()->set_requests_ack(frame.lease().requests_ack() ||
                                             connection.datagrams.has_recent_loss(now));
     connection.datagram_need = DatagramNeed::kAgeRequest;
-  }
-  if (!frame.lsp_ages().empty() && suspects_loss(now)) {
-    connection.repeated_ages.assign(frame.lsp_ages().begin(), frame.lsp_ages().end());
   }
   if (connection.silence.get_expiry() != kNever) {
     update_expiry();

@@ -78,7 +78,7 @@ class Adjacency {
   // Replaces finish_frame for a frame that is only a keepalive, unless it returns false.
   bool send_as_datagrams(wire::Frame& frame, TimePoint now, std::vector<LinkFrame>& datagrams);
   // Follows finish_frame. If that frame had the keepalive of a tick, a datagram renews the lease too. On a
-  // link that may be losing packets, it also repeats the ages.
+  // link that is long or may be losing packets, it also carries the ages.
   void add_due_datagram(TimePoint now, std::vector<LinkFrame>& datagrams);
 
   [[nodiscard]] LinkId get_link() const { return link_; }
@@ -132,6 +132,7 @@ class Adjacency {
 
  private:
   enum class DatagramNeed : std::uint8_t { kNone, kKeepalive, kPoll, kAgeRequest };
+  enum class AgeCarrier : std::uint8_t { kStream, kDatagrams, kBoth };
 
   struct Connection {
     Lease lease;
@@ -197,6 +198,10 @@ class Adjacency {
   void record_assignments(const wire::Frame& frame);
   // Whether datagrams have worked on this connection, but packets may be lost now.
   [[nodiscard]] bool suspects_loss(TimePoint now) const;
+  // Whether the answer to a request for ages would be too late, even without a queue.
+  [[nodiscard]] bool is_long() const;
+  // `frame` has ages, and is about to leave on the stream.
+  [[nodiscard]] AgeCarrier choose_age_carrier(const wire::Frame& frame, TimePoint now) const;
   // These two send `frame`, which is only a keepalive. The first splits its ages.
   void add_datagrams(wire::Frame& frame, TimePoint now, std::vector<LinkFrame>& datagrams);
   void add_datagram(wire::Frame& frame, std::uint64_t signaling_count, TimePoint now,

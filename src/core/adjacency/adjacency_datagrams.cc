@@ -7,6 +7,8 @@ namespace {
 constexpr int kAgesPerDatagram = 256;
 // A longer list could overflow the peer's socket, which all its links share.
 constexpr int kMaxDatagramsPerList = 16;
+// A list of ages is small if this many fit the send window.
+constexpr std::ptrdiff_t kMinWindowPerCopiedList = 8;
 // The answer to a request for ages must arrive before evidence that has reached its limit expires.
 constexpr Duration kMaxRequestRoundTrip = (kMaxEvidenceAge - kTargetEvidenceAge) / 2;
 
@@ -80,6 +82,7 @@ void Adjacency::add_due_datagram(TimePoint now, std::vector<LinkFrame>& datagram
   frame.mutable_lease()->set_requests_ages(need == DatagramNeed::kAgeRequest);
   ages.resize(std::min(ages.size(), std::size_t{kAgesPerDatagram} * kMaxDatagramsPerList));
   frame.mutable_lsp_ages()->Assign(ages.begin(), ages.end());
+  connection.pacer.remove_ages_of_unsent_resvs(frame);
   add_datagrams(frame, now, datagrams);
 }
 
@@ -114,10 +117,37 @@ bool Adjacency::suspects_loss(TimePoint now) const {
          (path.has_recent_loss(now) || (!path.is_confirmed() && !is_overloaded_));
 }
 
+bool Adjacency::is_long() const {
+  return 2 * std::max(delay_monitor_.get_declared_delay(), delay_monitor_.get_measured_delay()) >
+         kMaxRequestRoundTrip;
+}
+
+// A lost segment or TCP's pacing can hold the stream of a long link for longer than evidence can wait. A copy
+// of a large list would lengthen the queue of a slow link, so that takes only datagrams.
+Adjacency::AgeCarrier Adjacency::choose_age_carrier(const wire::Frame& frame, TimePoint now) const {
+  const DatagramPath& path = connection_->datagrams;
+  if (suspects_loss(now)) {
+    return AgeCarrier::kBoth;
+  }
+  if (!is_long() || path.get_received_number() == 0 || path.is_blocked()) {
+    return AgeCarrier::kStream;
+  }
+  const SendWindow& window = connection_->pacer.get_window();
+  const std::ptrdiff_t age_bytes = measure_age_bytes(frame);
+  if (kMinWindowPerCopiedList * age_bytes <= window.get_size_bytes()) {
+    return AgeCarrier::kBoth;
+  }
+  // A list that fills the window needs the stream's congestion control.
+  const bool fits_datagrams =
+      age_bytes + std::ptrdiff_t{sizeof(std::uint32_t)} <= window.get_free_age_bytes() &&
+      frame.lsp_ages_size() <= kAgesPerDatagram * kMaxDatagramsPerList;
+  return path.is_confirmed() && fits_datagrams ? AgeCarrier::kDatagrams : AgeCarrier::kStream;
+}
+
 // A lost segment stalls the stream, so the ages that need not wait for it get datagrams of their own.
 void Adjacency::add_datagrams(wire::Frame& frame, TimePoint now, std::vector<LinkFrame>& datagrams) {
   const LabelAssignments& assignments = connection_->assignments;
-  const bool separates_labels = suspects_loss(now);
+  const bool separates_labels = suspects_loss(now) || is_long();
   if (frame.lsp_ages().empty() || (frame.lsp_ages_size() <= kAgesPerDatagram && !separates_labels)) {
     add_datagram(frame, assignments.get_sent_count(), now, datagrams);
     return;

@@ -1,5 +1,7 @@
 #include "core/adjacency/send_window.h"
 
+#include <utility>
+
 #include "core/model/link_state_timing.h"
 
 namespace pomona {
@@ -78,7 +80,7 @@ bool SendWindow::needs_ack(std::ptrdiff_t byte_count) const {
 bool SendWindow::record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now,
                               bool is_probe) {
   byte_count += kFrameOverheadBytes;
-  const bool requests_ack = is_probe || needs_ack(byte_count);
+  const bool requests_ack = needs_ack(byte_count + std::exchange(expected_datagram_bytes_, 0)) || is_probe;
   add_frame({.time = now,
              .byte_count = byte_count,
              .age_bytes = age_bytes,
@@ -128,9 +130,21 @@ std::size_t SendWindow::count_acknowledged_frames(const Acknowledgment& acknowle
   return count;
 }
 
+void SendWindow::measure_overtaken_bytes(const Acknowledgment& acknowledgment, std::size_t frame_count) {
+  overtaken_bytes_ = 0;
+  std::ptrdiff_t byte_count = 0;
+  for (const SentFrame& frame : std::span(frames_).subspan(frame_count)) {
+    byte_count += frame.byte_count;
+    if (frame.is_datagram && frame.number <= acknowledgment.datagram_number) {
+      overtaken_bytes_ = byte_count;
+    }
+  }
+}
+
 void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, TimePoint now,
                                        const WindowConditions& conditions) {
   const std::size_t frame_count = count_acknowledged_frames(acknowledgment);
+  measure_overtaken_bytes(acknowledgment, frame_count);
   if (frame_count == 0 || acknowledgment.frame_count > stream_frame_count_) {
     return;
   }

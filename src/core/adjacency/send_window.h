@@ -53,8 +53,11 @@ class SendWindow {
   }
   // The ages of a keepalive go before all other payload, since an LSP without them is signaled again.
   [[nodiscard]] std::ptrdiff_t get_free_age_bytes() const {
-    return std::clamp<std::ptrdiff_t>(size_bytes_ + size_bytes_ / 2 - queued_bytes_, 0, size_bytes_);
+    const std::ptrdiff_t queued_bytes = std::max<std::ptrdiff_t>(0, queued_bytes_ - overtaken_bytes_);
+    return std::clamp<std::ptrdiff_t>(size_bytes_ + size_bytes_ / 2 - queued_bytes, 0, size_bytes_);
   }
+  // The bytes in flight up to the last acknowledged datagram. They wait in TCP, and not in the link's queue.
+  [[nodiscard]] std::ptrdiff_t get_overtaken_bytes() const { return overtaken_bytes_; }
   // Whether payload has recently taken over half of what the link delivers within the target delay.
   [[nodiscard]] bool is_busy() const;
   // False on a slow link, but also on a long or jittery one, whose window opens slowly.
@@ -89,6 +92,8 @@ class SendWindow {
   bool record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now, bool is_probe);
   // Whether a keepalive with `age_bytes` needs no acknowledgment at once.
   [[nodiscard]] bool admits_datagrams(std::ptrdiff_t age_bytes) const;
+  // Datagrams with these ages follow the next frame, which requests the acknowledgment that they need.
+  void expect_datagrams(std::ptrdiff_t age_bytes) { expected_datagram_bytes_ = age_bytes; }
   // A datagram leaves the window, delivered or lost, once anything that followed it is acknowledged.
   void record_datagram(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now,
                        std::uint64_t number);
@@ -125,6 +130,8 @@ class SendWindow {
   void add_frame(SentFrame frame);
   [[nodiscard]] bool needs_ack(std::ptrdiff_t byte_count) const;
   [[nodiscard]] std::size_t count_acknowledged_frames(const Acknowledgment& acknowledgment) const;
+  // The first `frame_count` frames are acknowledged.
+  void measure_overtaken_bytes(const Acknowledgment& acknowledgment, std::size_t frame_count);
   Delivery measure_delivery(const Acknowledgment& acknowledgment, std::size_t frame_count, TimePoint now,
                             const Timers& timers);
   void grow_window(const Delivery& delivery);
@@ -146,6 +153,8 @@ class SendWindow {
   std::ptrdiff_t measured_size_bytes_ = 0;  // The largest `size_bytes_` since shrink_window.
   std::ptrdiff_t peak_size_bytes_ = 0;      // The largest `size_bytes_`. See measure_delivery.
   std::ptrdiff_t age_flight_bytes_ = 0;
+  std::ptrdiff_t overtaken_bytes_ = 0;
+  std::ptrdiff_t expected_datagram_bytes_ = 0;
   std::ptrdiff_t unrequested_bytes_ = 0;  // In flight, and sent after the last request for an acknowledgment.
   std::size_t open_request_count_ = 0;
   std::ptrdiff_t idle_size_bytes_ = kInitialBytes;  // What an unused window of a slow link closes to.

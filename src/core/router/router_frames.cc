@@ -215,6 +215,10 @@ void Router::Modules::send_frames() {
 
 void Router::Modules::send_frame(LinkId link, bool has_notifications) {
   ScratchFrame frame;
+  // Each age counts back from the arrival of the message that this frame echoes, whichever way that came.
+  if (link_state.get_adjacencies().find_adjacency(link)->is_up()) {
+    signaling.get_evidence().set_timing(link, link_state.get_timing(link));
+  }
   const SendBudgets budgets = link_state.get_send_budgets(link);
   // Signaling that is not due joins any frame, which also keeps the messages of one LSP in order.
   const bool has_signaling = budgets.signaling_bytes > 0 && signaling.has_messages_for(link);

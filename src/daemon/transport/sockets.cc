@@ -24,7 +24,8 @@ constexpr auto kSocketOptions = std::to_array<SocketOption>({
     {IPPROTO_TCP, TCP_NODELAY, 1},
     // A backlog stays in the router, which can still reorder and merge it.
     {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 * 1024},
-    // A replica session has no lease, so TCP detects a machine that is gone.
+    // A replica session has no lease, so TCP detects a machine that is gone. The probes also keep the idle
+    // stream of a link known to firewalls.
     {SOL_SOCKET, SO_KEEPALIVE, 1},
     {IPPROTO_TCP, TCP_KEEPIDLE, 3},
     {IPPROTO_TCP, TCP_KEEPINTVL, 1},
@@ -146,6 +147,11 @@ tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& add
     return tl::unexpected(format_system_error());
   }
   return result;
+}
+
+void set_link_timeout(const FileDescriptor& socket) {
+  constexpr int kTimeoutMs = 60'000;
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kTimeoutMs, sizeof(kTimeoutMs));
 }
 
 void raise_descriptor_limit() {

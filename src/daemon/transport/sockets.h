@@ -42,6 +42,9 @@ std::optional<SocketAddress> find_peer_address(const FileDescriptor& socket);
 // The socket becomes writable once it is connected. A failure appears on its first read or write.
 tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& address);
 
+// Leaves the detection of failures to the link's lease: TCP gives up only after a minute without an answer.
+void set_link_timeout(const FileDescriptor& socket);
+
 // Raises the soft limit on open descriptors to the hard limit.
 void raise_descriptor_limit();
 

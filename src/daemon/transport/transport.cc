@@ -307,6 +307,7 @@ void Transport::handle_established(Connection& connection) {
   stream.connection = &connection;
   stream.last_failure.clear();
   if (const auto* link = std::get_if<LinkId>(&id)) {
+    set_link_timeout(connection.get_socket());
     connection.set_emulated_loss(stream.emulated_loss_probability);
     datagrams_.add_connection(*link, connection);
   }

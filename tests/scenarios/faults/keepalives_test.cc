@@ -92,6 +92,40 @@ TEST_F(Keepalives, LongLinkSurvivesOnePercentOfLossUnderRequests) {
   EXPECT_EQ(get_down_count("a/t0"), 0);
 }
 
+// The stream toward the head-end delivers nothing for as long as TCP needs to retransmit a segment.
+TEST_F(Keepalives, StalledStreamOfALongPathExpiresNoEvidence) {
+  start_network({{.name = "ab", .delay = 150ms},
+                 {.name = "bc", .delay = 150ms},
+                 {.name = "cd", .delay = 150ms},
+                 {.name = "de", .delay = 150ms}});
+  add_tunnel("a/t", {.tail_end = "e", .bandwidth_mbps = 1});
+  run_for(10s);
+
+  for (int round = 0; round < 20; ++round) {
+    if (round % 2 == 1) {
+      submit_put("a/new" + std::to_string(round), {.tail_end = "b", .bandwidth_mbps = 1});
+    }
+    std::vector<LinkFrame> held_frames;
+    const UnixTime release_time = get_simulator().get_time() + 900ms;
+    get_network().set_output_hook([&](const std::string& router, Output& output) {
+      if (router != "b") {
+        return;
+      }
+      const auto stalled = std::ranges::stable_partition(
+          output.link_frames, [](const LinkFrame& frame) { return frame.link != make_link_id("ab"); });
+      held_frames.insert(held_frames.end(), stalled.begin(), stalled.end());
+      output.link_frames.erase(stalled.begin(), stalled.end());
+      if (get_simulator().get_time() >= release_time) {
+        std::ranges::move(std::exchange(held_frames, {}), std::back_inserter(output.link_frames));
+      }
+    });
+    run_for(6s + round * 13ms);
+    remove_output_hook();
+  }
+
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
 struct FirewallCase {
   Duration delay;
   LinkTimers timers;

@@ -156,6 +156,34 @@ TEST_F(Restart, OutlastsTheRepeatedLossOfAnyFrameOfItsHandshake) {
   EXPECT_EQ(get_down_count("a/t") + get_down_count("b/t"), 0);
 }
 
+// Of a's messages, b receives only the hello until a datagram resumes the adjacency.
+TEST_F(Restart, ResumptionByADatagramDoesNotConfirmABrokenTunnel) {
+  start_network(make_line('c', 100ms));
+  add_tunnel("a/t", {"c", 100});
+  run_for(3s);
+  hand_over("b", [this] { cut_link("bc", CutMode::kSilent); });
+  const UnixTime cut_time = get_simulator().get_time();
+  int frame_count = 0;
+  std::vector<LinkFrame> held_frames;
+  run_for(150ms);  // The old connection has ended.
+  get_network().set_output_hook([&](const std::string& router, Output& output) {
+    output.restart_datagrams.clear();
+    if (router == "a" && !output.link_frames.empty() && frame_count++ > 0) {
+      std::ranges::move(std::exchange(output.link_frames, {}), std::back_inserter(held_frames));
+    }
+    if (router == "a" && get_simulator().get_time() > cut_time + 2500ms) {
+      std::ranges::move(std::exchange(held_frames, {}), std::back_inserter(output.link_frames));
+    }
+  });
+  run_for(1950ms);
+  int up_count = 0;
+  for (int step = 0; step < 200; ++step, run_for(10ms)) {
+    up_count += get_tunnel("a/t").is_up ? 1 : 0;
+  }
+  EXPECT_EQ(up_count, 0);
+  get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
+}
+
 TEST_F(Restart, OutlastsACloseThatArrivesAfterTheHoldTime) {
   start_network(make_line('b', 1ms));
   add_tunnel("a/t", {"b", 100});

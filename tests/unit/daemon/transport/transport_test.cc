@@ -2,6 +2,7 @@
 #include "daemon/transport/transport.h"
 
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 
 #include <csignal>
 #include <thread>
@@ -209,6 +210,24 @@ TEST_F(TransportPair, ResolvesAHostNameAndOpensAReplicaSession) {
   b.send_frame(SessionId{"a", "b"}, "acknowledgment");
   run_until([&] { return !a.events.empty(); });
   EXPECT_THAT(a.events, ElementsAre("acknowledgment"));
+}
+
+TEST_F(TransportPair, OnlyAReplicaSessionEndsAfterAFewLostProbesOfTcp) {
+  a.settings.replicas = {{"b", convert_to_endpoint(b.address)}};
+  apply_settings();
+  ASSERT_TRUE(run_until([&] { return a.events.size() == 2 && b.events.size() == 2; }));
+
+  std::vector<int> timeouts_ms;
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+        info.tcpi_state == TCP_ESTABLISHED) {
+      size = sizeof(int);
+      getsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeouts_ms.emplace_back(), &size);
+    }
+  }
+  EXPECT_THAT(timeouts_ms, testing::UnorderedElementsAre(6000, 6000, 60'000, 60'000));
 }
 
 TEST_F(TransportPair, RefusesAnUnknownKey) {
