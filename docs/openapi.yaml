@@ -546,6 +546,32 @@ paths:
         "409": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/forwarding/switch:
+    put:
+      operationId: reportSwitch
+      summary: Report that the switch equals the table, or why it may not. The router then expects a report every 5 s
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [boot_id]
+              additionalProperties: false
+              properties:
+                boot_id: {$ref: "#/components/schemas/Hex"}
+                error: {type: string, maxLength: 1024, description: Empty or absent after a verification.}
+      responses:
+        "204": {description: The status shows the report.}
+        "409": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeSwitch
+      summary: Stop expecting reports, after the forwarder was stopped for good
+      responses:
+        "204": {description: The router has no switch until the next report.}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -1132,6 +1158,8 @@ components:
         has_pending_moves: {type: boolean, description: The part of that work that moves tunnels which are up.}
         restarting: {type: boolean, description: "The router prepares a restart, or its links have not resumed yet."}
         restart_error: {type: string, description: "Why the last restart was given up, or has returned to the previous program."}
+        switch_error: {type: string, description: "Only with a switch: why it may differ from the forwarding table, or empty."}
+        switch_verified_unix_us: {type: integer, description: When the forwarder last found the switch equal to the table.}
         replicas:
           type: array
           items:
@@ -1161,6 +1189,7 @@ components:
         in_label: {type: integer, description: Of swap and pop; otherwise 0.}
         out_link: {type: string, description: Of push and swap; otherwise empty.}
         out_label: {type: integer, description: Of push and swap; otherwise 0.}
+        unconfirmed: {type: boolean, description: "Of push with prefixes: a tunnel that is up takes those that it has too."}
 
     EventPage:
       type: object

@@ -37,6 +37,14 @@ groups:
         annotations:
           summary: "Down tunnels of {{ $labels.instance }}: {{ $value }}"
 
+      # The router waits up to 15 s for a report, and the switch's lease ends 30 s after the last one.
+      - alert: PomonaSwitchUnverified
+        expr: pomona_switch_verified == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The switch of {{ $labels.instance }} may drop the packets of tunnels that are up"
+
       - alert: PomonaStandbyMissing
         expr: pomona_tunnels_without_standby > 0
         for: 1m

@@ -56,7 +56,8 @@ void FlowTable::set_entry(ForwardingEntry entry) {
     }
   } else if (ForwardingEntry& old_entry = tunnel_entries_[entry.tunnel]; old_entry != entry) {
     changed_tunnels_.insert(entry.tunnel);
-    if (old_entry.prefixes != entry.prefixes || old_entry.action != entry.action) {
+    if (old_entry.prefixes != entry.prefixes || old_entry.action != entry.action ||
+        old_entry.is_unconfirmed != entry.is_unconfirmed) {
       index_prefixes(old_entry, false);
       index_prefixes(entry, true);
     }
@@ -205,20 +206,19 @@ std::optional<Instructions> FlowTable::make_instructions(const ForwardingEntry& 
   return instructions.out_port ? std::optional(instructions) : std::nullopt;
 }
 
-// Of several tunnels with one prefix, the first by name that has a path gets the traffic. A tunnel without
-// one has no flow in the tunnel table, which drops its traffic. So a failure changes no flow of a single
-// prefix.
+// Of several tunnels with one prefix, the first by name that is up gets the traffic, or else the first that
+// is unconfirmed. One without a path has no flow in the tunnel table, so its loss need not change a prefix's
+// flow.
 std::optional<Instructions> FlowTable::make_prefix_instructions(Ipv4Prefix prefix) const {
   const auto tunnels = tunnels_by_prefix_.find(prefix);
   if (tunnels == tunnels_by_prefix_.end()) {
     return std::nullopt;
   }
-  const auto tunnel = std::ranges::find_if(tunnels->second, [this](const TunnelName& name) {
-    return tunnel_entries_.at(name).action == ForwardingAction::kPush;
+  const auto tunnel = std::ranges::min_element(tunnels->second, {}, [this](const TunnelName& name) {
+    const ForwardingEntry& entry = tunnel_entries_.at(name);
+    return std::pair(entry.action != ForwardingAction::kPush, entry.is_unconfirmed);
   });
-  return Instructions{
-      .metadata = make_metadata(tunnel == tunnels->second.end() ? *tunnels->second.begin() : *tunnel),
-      .next_table = kTunnelTable};
+  return Instructions{.metadata = make_metadata(*tunnel), .next_table = kTunnelTable};
 }
 
 }  // namespace pomona

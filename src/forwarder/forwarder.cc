@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(500);
 constexpr Duration kRouterReconnectDelay = std::chrono::milliseconds(5);
-constexpr Duration kConfirmationInterval = kSwitchLeaseTime / 6;
 
 TimePoint read_steady_clock() {
   return TimePoint(std::chrono::floor<Duration>(std::chrono::steady_clock::now().time_since_epoch()));
@@ -39,7 +38,9 @@ Forwarder::Forwarder(boost::asio::io_context& io, ForwarderOptions options)
 // A new client also ends the calls and the stream of the previous one.
 void Forwarder::read_table() {
   client_.reset();
-  is_acknowledging_ = false;
+  is_acknowledging_ = is_reporting_ = false;
+  unsent_report_.reset();
+  next_error_report_time_ = {};
   auto client = options_.create_client();
   if (!client) {
     lose_router(client.error());
@@ -62,7 +63,7 @@ void Forwarder::follow_table(ForwardingView table, TimePoint request_time) {
   is_following_ = true;
   mirrored_ = {table.boot_id, table.version};
   last_event_number_ = table.last_number;
-  next_confirmation_time_ = request_time + kConfirmationInterval;
+  next_confirmation_time_ = request_time + kSwitchVerificationInterval;
   programmer_.get_table().replace_entries(std::move(table.entries), read_steady_clock());
   programmer_.set_version(*mirrored_);
   programmer_.confirm_table(request_time);
@@ -116,7 +117,7 @@ bool Forwarder::apply_page(ApiResult<EventPage> page) {
 // A stream can be late by any time, whereas the answer to a query has every event until it was sent.
 void Forwarder::confirm_mirror() {
   const TimePoint request_time = read_steady_clock();
-  next_confirmation_time_ = request_time + kConfirmationInterval;
+  next_confirmation_time_ = request_time + kSwitchVerificationInterval;
   client_->send_call(options_.router, make_events_call(make_event_query()),
                      [this, request_time](ApiResult<EventPage> page) {
                        if (apply_page(std::move(page))) {
@@ -160,10 +161,37 @@ void Forwarder::handle_switch_failure(const std::string& message) {
   set_switch_error(message);
 }
 
-// `error` is empty after a verification that found none.
+// `error` is empty after a verification that found none. Any other is repeated until then.
 void Forwarder::set_switch_error(std::string error) {
   log_change(last_switch_message_, error.empty() ? fmt::format("{} is programmed", options_.socket_path)
                                                  : fmt::format("{}: {}", options_.socket_path, error));
+  const std::optional<AcknowledgeForwarding> version =
+      error.empty() ? programmer_.get_programmed_version() : mirrored_;
+  const TimePoint now = read_steady_clock();
+  if (is_following_ && version &&
+      (error.empty() || error != switch_error_ || next_error_report_time_ <= now)) {
+    next_error_report_time_ = now + kSwitchVerificationInterval;
+    unsent_report_ = {version->boot_id, error};
+    send_report();
+  }
+  switch_error_ = std::move(error);
+}
+
+// One report is sent at a time, so that they keep their order. The next one replaces one that has failed.
+void Forwarder::send_report() {
+  if (is_reporting_ || !unsent_report_) {
+    return;
+  }
+  is_reporting_ = true;
+  client_->submit_command(
+      options_.router, *std::exchange(unsent_report_, std::nullopt), [this](const Reply& reply) {
+        is_reporting_ = false;
+        if (!reply) {
+          log_change(last_router_message_, fmt::format("{} took no report of its switch: {}", options_.router,
+                                                       reply.error().message));
+        }
+        send_report();
+      });
 }
 
 // After a failure, the next tick tries again.

@@ -33,6 +33,7 @@ class Forwarder {
   void handle_switch_failure(const std::string& message);
   void set_switch_error(std::string error);
   void send_acknowledgment();
+  void send_report();
   // Logs `message` unless it is the latest one about the same peer.
   void log_change(std::string& last_message, std::string message) const;
   [[nodiscard]] EventQuery make_event_query() const;
@@ -49,6 +50,11 @@ class Forwarder {
   std::optional<AcknowledgeForwarding> mirrored_;
   std::optional<AcknowledgeForwarding> acknowledged_;
   bool is_acknowledging_ = false;
+
+  std::string switch_error_;  // Empty once the switch is verified.
+  TimePoint next_error_report_time_;
+  std::optional<ReportSwitch> unsent_report_;
+  bool is_reporting_ = false;
 
   TimePoint next_confirmation_time_;
 

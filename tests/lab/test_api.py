@@ -44,6 +44,9 @@ def test_every_operation_matches_the_description(create_lab):
     call("DELETE", TUNNEL, None, 204, name="u")
     call("PUT", "/v1/forwarding/acknowledgment", {"boot_id": table["boot_id"], "version": 2}, 204)
     call("PUT", "/v1/forwarding/acknowledgment", {"boot_id": table["boot_id"], "version": 3}, 409)
+    call("PUT", "/v1/forwarding/switch", {"boot_id": table["boot_id"]}, 204)
+    call("PUT", "/v1/forwarding/switch", {"boot_id": "0" * 16, "error": "no port"}, 409)
+    call("DELETE", "/v1/forwarding/switch", None, 204)
     protected = call("PUT", TUNNEL, {**REQUEST, "protection": "standby"}, 201, name="p")
     assert call("POST", TUNNEL + "/switch", name="p")["path"] == protected["standby_path"]
     call("DELETE", TUNNEL, None, 204, name="p")

@@ -55,6 +55,18 @@ tests:
           - exp_labels: {severity: critical, instance: r1, state: down}
             exp_annotations: {summary: "Down tunnels of r1: 3"}
 
+  - name: a switch that stays unverified, and one that restarts
+    interval: 15s
+    input_series:
+      - {series: 'pomona_switch_verified{instance="r1"}', values: 1 0 0}
+      - {series: 'pomona_switch_verified{instance="r2"}', values: 1 0 1}
+    alert_rule_test:
+      - alertname: PomonaSwitchUnverified
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: r1}
+            exp_annotations: {summary: "The switch of r1 may drop the packets of tunnels that are up"}
+
   - name: a standby path that stays missing
     interval: 15s
     input_series:

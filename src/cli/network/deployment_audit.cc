@@ -117,6 +117,13 @@ DeploymentAudit audit_deployment(Application& application, const std::vector<std
     if (requires_redundancy) {
       audit.violations = audit_rollout(application, plan, statuses, unanswered);
     }
+    for (const auto& [router, status] : statuses) {
+      if (!status.switch_error.value_or("").empty()) {
+        audit.violations.push_back(
+            {std::string(verify::kForwarding),
+             fmt::format("the switch of {} is unverified: {}", router, *status.switch_error)});
+      }
+    }
     if (!audit.violations.empty() && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kRedundancyPollInterval);
       continue;

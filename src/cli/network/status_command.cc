@@ -14,6 +14,8 @@ void print_router_status(const Json& status) {
                         {"Not ready because", "/not_ready_reason"},
                         {"Reload failed", "/configuration_error"},
                         {"Restart failed", "/restart_error"},
+                        {"Switch unverified because", "/switch_error"},
+                        {"Switch verified", "/switch_verified_unix_us"},
                         {"Certificate expires", "/api_certificate_expiry_unix_us"},
                         {"Links", "/link_count"},
                         {"Links up", "/up_link_count"},
@@ -56,6 +58,7 @@ void print_network_status(const Json& document) {
                                     {"Tunnels up", "/up_tunnel_count"},
                                     {"Tunnels down", "/down_tunnel_count"},
                                     {"Without standby", "/missing_standby_count"},
+                                    {"Switches unverified", "/unverified_switch_count"},
                                     {"Drains", "/drain_count"},
                                     {"Distinct databases", "/database_count"}});
 }
@@ -83,6 +86,9 @@ ExitStatus show_status(Application& application, const std::string& router) {
     totals["up_tunnel_count"] += status.up_tunnel_count;
     totals["down_tunnel_count"] += status.down_tunnel_count;
     totals["missing_standby_count"] += status.missing_standby_count;
+    if (status.switch_error) {
+      totals["unverified_switch_count"] += status.switch_error->empty() ? 0 : 1;
+    }
     drains.insert(status.drains.begin(), status.drains.end());
     digests.insert(status.database_digest);
   }

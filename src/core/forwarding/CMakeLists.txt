@@ -1,1 +1,1 @@
-pomona_add_module(forwarding DEPENDS model signaling tunnels absl::btree)
+pomona_add_module(forwarding DEPENDS model wire signaling tunnels absl::btree)

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "core/wire/handover.pb.h"
+
 namespace pomona {
 
 ForwardingTable::ForwardingTable(Context& context, const RouterSettings& settings,
@@ -14,10 +16,12 @@ ForwardingTable::ForwardingTable(Context& context, const RouterSettings& setting
       signaling_(signaling),
       hops_(signaling.get_hops()),
       tunnels_(tunnels),
-      label_range_(context, stored_state, boot_id, hops_.get_allocator()) {}
+      label_range_(context, stored_state, boot_id, hops_.get_allocator()),
+      switch_monitor_(context, stored_state) {}
 
 ForwardingView ForwardingTable::get_view() {
   if (!is_publishing_) {
+    has_current_prefixes_ |= tunnels_.is_publishing();
     for (const Label label : hops_.start_recording_changes()) {
       update_entry(label_entries_, label, make_label_entry(label));
     }
@@ -25,8 +29,6 @@ ForwardingView ForwardingTable::get_view() {
       update_entry(tunnel_entries_, id, make_tunnel_entry(id));
     }
     tunnels_.start_recording_changes();
-    hops_.get_allocator().enter_range();
-    label_range_.update_stored_end();
     is_publishing_ = true;
   }
   publish_changes();
@@ -38,11 +40,18 @@ ForwardingView ForwardingTable::get_view() {
   return view;
 }
 
-// Resvs may wait for the forwarder before it has read the table again.
-void ForwardingTable::finish_import(bool was_publishing) {
+void ForwardingTable::export_state(wire::Handover& handover) const {
+  handover.set_is_table_published(is_publishing_);
+  switch_monitor_.export_state(handover);
+}
+
+// The previous process had caught up. Resvs may wait for the forwarder before it has read the table again.
+void ForwardingTable::import_state(const wire::Handover& handover) {
+  has_current_prefixes_ = true;
+  switch_monitor_.import_state(handover);
   label_range_.handle_import();
   label_range_.update_stored_end();
-  if (was_publishing) {
+  if (handover.is_table_published()) {
     std::ignore = get_view();
   }
 }
@@ -55,6 +64,7 @@ Reply ForwardingTable::handle_acknowledgment(const AcknowledgeForwarding& acknow
                     acknowledgment.version, format_hex(acknowledgment.boot_id)));
   }
   ++acknowledgment_count_;
+  hops_.get_allocator().enter_range();
   acknowledged_version_ = std::max(acknowledged_version_, acknowledgment.version);
   if (acknowledgment.version >= overdue_version_) {
     signaling_.set_forwarder_state(ForwarderState::kCurrent);
@@ -63,9 +73,30 @@ Reply ForwardingTable::handle_acknowledgment(const AcknowledgeForwarding& acknow
   return Done{};
 }
 
+Reply ForwardingTable::handle_report(ReportSwitch report) {
+  if (report.boot_id != boot_id_ || !is_publishing_) {
+    return make_error(ErrorCode::kRefused,
+                      fmt::format("{} has not published a table of boot {}; read it again", settings_.name,
+                                  format_hex(report.boot_id)));
+  }
+  switch_monitor_.handle_report(std::move(report.error));
+  return Done{};
+}
+
+void ForwardingTable::remove_switch() {
+  switch_monitor_.remove_switch();
+  signaling_.set_forwarder_state(ForwarderState::kAbsent);
+  if (is_publishing_) {
+    publish_changes();
+    release_resvs(version_);
+  }
+}
+
 void ForwardingTable::run_due_work() {
+  switch_monitor_.record_versions(version_, acknowledged_version_);
+  switch_monitor_.run_due_work();
   release_resvs(acknowledged_version_);
-  if (get_next_deadline() <= context_.now.monotonic) {
+  if (get_release_time() <= context_.now.monotonic) {
     ++timeout_count_;
     overdue_version_ = version_;
     signaling_.set_forwarder_state(ForwarderState::kOverdue);
@@ -77,26 +108,35 @@ void ForwardingTable::run_due_work() {
 void ForwardingTable::finish_slice() {
   if (is_publishing_) {
     publish_changes();
+    switch_monitor_.record_versions(version_, acknowledged_version_);
   }
   hops_.get_allocator().update_quarantine(context_.now.monotonic);
   label_range_.update_stored_end();
 }
 
 TimePoint ForwardingTable::get_next_deadline() const {
-  if (pending_resvs_.empty()) {
+  return std::min(get_release_time(), switch_monitor_.get_next_deadline());
+}
+
+TimePoint ForwardingTable::get_release_time() const {
+  if (pending_changes_.empty()) {
     return kNever;
   }
   // A hop that has waited for its victims may have had its entry for long, so no acknowledgment follows.
-  const PendingResv& first = pending_resvs_.front();
+  const PendingChange& first = pending_changes_.front();
   return first.version <= acknowledged_version_ ? context_.now.monotonic : first.deadline;
 }
 
 void ForwardingTable::fill_status(StatusView& status) const {
   status.counters["forwarder_acknowledgments"] = acknowledgment_count_;
   status.counters["forwarder_timeouts"] = timeout_count_;
+  switch_monitor_.fill_status(status);
 }
 
 void ForwardingTable::publish_changes() {
+  if (!has_current_prefixes_ && tunnels_.is_publishing()) {
+    publish_prefixes();
+  }
   std::vector<TunnelId> changed_tunnels = tunnels_.take_changes();
   for (const HopChange& change : hops_.take_changes()) {
     if (change.is_head_end) {
@@ -105,12 +145,43 @@ void ForwardingTable::publish_changes() {
       update_entry(label_entries_, change.in_label, make_label_entry(change.in_label));
     }
   }
+  bool has_moved_packets = false;
   for (const TunnelId id : changed_tunnels) {
+    has_moved_packets |= update_tunnel_entry(id);
+  }
+  const TimePoint deadline = context_.now.monotonic + kForwarderTimeout;
+  for (HeldResv& resv : signaling_.take_held_resvs()) {
+    pending_changes_.push_back({std::move(resv), version_, deadline});
+  }
+  if (has_moved_packets && acknowledgment_count_ > 0 && acknowledged_version_ >= overdue_version_) {
+    pending_changes_.push_back({std::nullopt, version_, deadline});
+  }
+}
+
+// A forwarder can program any number of these events, so no prefix carries packets until all longer ones
+// exist.
+void ForwardingTable::publish_prefixes() {
+  has_current_prefixes_ = true;
+  for (const auto& [id, tunnel] : tunnels_.get_all()) {
+    if (std::optional<ForwardingEntry> entry = make_tunnel_entry(id); entry && !entry->prefixes.empty()) {
+      update_entry(tunnel_entries_, id,
+                   ForwardingEntry{.tunnel = entry->tunnel, .prefixes = entry->prefixes});
+    }
+  }
+  for (const auto& [id, tunnel] : tunnels_.get_all()) {
     update_entry(tunnel_entries_, id, make_tunnel_entry(id));
   }
-  for (HeldResv& resv : signaling_.take_held_resvs()) {
-    pending_resvs_.push_back({std::move(resv), version_, context_.now.monotonic + kForwarderTimeout});
-  }
+}
+
+bool ForwardingTable::update_tunnel_entry(TunnelId id) {
+  std::optional<ForwardingEntry> entry = make_tunnel_entry(id);
+  const auto old_entry = tunnel_entries_.find(id);
+  const bool has_moved = entry && entry->out_label != 0 && old_entry != tunnel_entries_.end() &&
+                         old_entry->second.out_label != 0 &&
+                         std::tie(entry->out_link, entry->out_label) !=
+                             std::tie(old_entry->second.out_link, old_entry->second.out_label);
+  update_entry(tunnel_entries_, id, std::move(entry));
+  return has_moved;
 }
 
 std::optional<ForwardingEntry> ForwardingTable::make_label_entry(Label label) const {
@@ -136,12 +207,18 @@ std::optional<ForwardingEntry> ForwardingTable::make_tunnel_entry(TunnelId id) c
   if (tunnel == nullptr || !tunnel->saved) {
     return std::nullopt;
   }
-  ForwardingEntry entry{.tunnel = {settings_.name, tunnel->name}, .prefixes = tunnel->saved->spec.prefixes};
-  const Hop* hop = tunnel->active ? hops_.find(tunnel->active->id) : nullptr;
+  ForwardingEntry entry{.tunnel = {settings_.name, tunnel->name}};
+  if (has_current_prefixes_) {
+    entry.prefixes = tunnel->saved->spec.prefixes;
+  }
+  // An LSP that was signaled before catch-up can lead to the tail-end of an earlier request.
+  const bool has_path = tunnel->active && tunnel->active->demand->tail_end == tunnel->saved->tail_end;
+  const Hop* hop = has_path ? hops_.find(tunnel->active->id) : nullptr;
   if (hop != nullptr && hop->get_out_label() != 0) {
     entry.action = ForwardingAction::kPush;
     entry.out_link = get_link_name(hop->get_out_link());
     entry.out_label = hop->get_out_label();
+    entry.is_unconfirmed = !entry.prefixes.empty() && !tunnel->is_up();
   } else if (entry.prefixes.empty()) {
     return std::nullopt;
   }
@@ -171,9 +248,11 @@ void ForwardingTable::update_entry(absl::btree_map<Key, ForwardingEntry>& entrie
 }
 
 void ForwardingTable::release_resvs(std::uint64_t max_version) {
-  for (; !pending_resvs_.empty() && pending_resvs_.front().version <= max_version;
-       pending_resvs_.pop_front()) {
-    signaling_.release_resv(std::move(pending_resvs_.front().resv));
+  for (; !pending_changes_.empty() && pending_changes_.front().version <= max_version;
+       pending_changes_.pop_front()) {
+    if (std::optional<HeldResv>& resv = pending_changes_.front().resv) {
+      signaling_.release_resv(std::move(*resv));
+    }
   }
   signaling_.resume_waiting_hops();
 }

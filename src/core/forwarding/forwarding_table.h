@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 
 #include "core/forwarding/label_range.h"
+#include "core/forwarding/switch_monitor.h"
 #include "core/signaling/signaling.h"
 #include "core/tunnels/tunnel_table.h"
 
@@ -19,10 +20,13 @@ class ForwardingTable {
   // From the first call on, each change is a ForwardingEvent.
   [[nodiscard]] ForwardingView get_view();
   [[nodiscard]] Reply handle_acknowledgment(const AcknowledgeForwarding& acknowledgment);
+  [[nodiscard]] Reply handle_report(ReportSwitch report);
+  void remove_switch();
 
-  [[nodiscard]] bool is_publishing() const { return is_publishing_; }
-  // Follows the import of a restart's hops and tunnels. `was_publishing` is that of the previous process.
-  void finish_import(bool was_publishing);
+  [[nodiscard]] bool is_awaiting_forwarder() const { return !pending_changes_.empty(); }
+  void export_state(wire::Handover& handover) const;
+  // Follows the import of a restart's hops and tunnels.
+  void import_state(const wire::Handover& handover);
 
   // Ends every slice that has changed a hop or a tunnel.
   void finish_slice();
@@ -32,13 +36,18 @@ class ForwardingTable {
   void fill_status(StatusView& status) const;
 
  private:
-  struct PendingResv {
-    HeldResv resv;
-    std::uint64_t version = 0;  // The table has had the hop's entry since this version.
+  // A change that the switch must have within kForwarderTimeout, or else a move loses packets.
+  struct PendingChange {
+    std::optional<HeldResv> resv;  // Of the changed hop, if it waits.
+    std::uint64_t version = 0;     // The table has had the change since this version.
     TimePoint deadline;
   };
 
   void publish_changes();
+  void publish_prefixes();
+  // Returns whether the tunnel's packets have moved from one path to another.
+  bool update_tunnel_entry(TunnelId id);
+  [[nodiscard]] TimePoint get_release_time() const;
   [[nodiscard]] std::optional<ForwardingEntry> make_label_entry(Label label) const;
   [[nodiscard]] std::optional<ForwardingEntry> make_tunnel_entry(TunnelId id) const;
   [[nodiscard]] std::string get_link_name(LinkId link) const;
@@ -55,13 +64,16 @@ class ForwardingTable {
   HopTable& hops_;
   TunnelTable& tunnels_;
   LabelRange label_range_;
+  SwitchMonitor switch_monitor_;
 
   bool is_publishing_ = false;
+  // Until the request log has caught up, any tunnel may have lost or gained a prefix, so no entry has one.
+  bool has_current_prefixes_ = false;
   std::uint64_t version_ = 0;
   absl::btree_map<Label, ForwardingEntry> label_entries_;
   absl::btree_map<TunnelId, ForwardingEntry> tunnel_entries_;
 
-  std::deque<PendingResv> pending_resvs_;
+  std::deque<PendingChange> pending_changes_;
   std::uint64_t acknowledged_version_ = 0;
   // After a timeout, no Resv is held until the forwarder has acknowledged this version.
   std::uint64_t overdue_version_ = 0;

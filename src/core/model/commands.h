@@ -118,9 +118,19 @@ struct AcknowledgeForwarding {
   bool operator==(const AcknowledgeForwarding&) const = default;
 };
 
-using Command = std::variant<PutTunnel, PatchTunnel, DeleteTunnel, PreviewTunnel, TraceTunnel,
-                             ReoptimizeTunnels, SetLoads, SetDrain, Reconfigure, RecoverRequestLog,
-                             EraseLogCopy, AcknowledgeForwarding, RestartRouter, SwitchTunnel>;
+// A forwarder has compared its switch with the forwarding table, or cannot.
+struct ReportSwitch {
+  std::uint64_t boot_id = 0;
+  std::string error;  // Empty if they are equal.
+};
+
+// The router no longer expects reports of a forwarder.
+struct RemoveSwitch {};
+
+using Command =
+    std::variant<PutTunnel, PatchTunnel, DeleteTunnel, PreviewTunnel, TraceTunnel, ReoptimizeTunnels,
+                 SetLoads, SetDrain, Reconfigure, RecoverRequestLog, EraseLogCopy, AcknowledgeForwarding,
+                 ReportSwitch, RemoveSwitch, RestartRouter, SwitchTunnel>;
 
 struct Done {};
 

@@ -18,6 +18,9 @@ inline constexpr Label kLabelSpaceSize = Label{1} << 20U;
 
 // A switch forwards for at most this time after its entries were last known to equal the table.
 inline constexpr Duration kSwitchLeaseTime = std::chrono::seconds(30);
+// A forwarder verifies its switch, renews the lease and reports to its router at this interval.
+inline constexpr Duration kSwitchVerificationInterval = kSwitchLeaseTime / 6;
+inline constexpr std::size_t kMaxSwitchErrorBytes = 1024;
 // A switch keeps a removed swap or pop entry for this time, for the packets that are still on the old path.
 inline constexpr Duration kEntryLingerTime = std::chrono::seconds(2);
 // A released label is not assigned again for this time, after which no switch sends it.
@@ -41,6 +44,7 @@ struct ForwardingEntry {
   Label in_label = 0;                 // Of kSwap and kPop.
   std::string out_link;               // Of kPush and kSwap.
   Label out_label = 0;                // Of kPush and kSwap.
+  bool is_unconfirmed = false;        // Of kPush with prefixes, which then go to another tunnel if possible.
 
   bool operator==(const ForwardingEntry&) const = default;
 };

@@ -178,6 +178,9 @@ struct StatusView {
   std::string restart_error;              // Why the last restart was given up, or empty.
   std::vector<ReplicaView> replicas;
   std::vector<Drain> drains;
+  // Set if the router has a switch: why that may differ from the forwarding table, or empty.
+  std::optional<std::string> switch_error;
+  std::optional<UnixTime> switch_verified;
   // The daemon sets these six.
   std::string configuration_error;  // Why the last reload failed. Empty after a start or a successful one.
   std::optional<UnixTime> api_certificate_expiry;

@@ -155,7 +155,7 @@ std::string export_handover(const HandoverModules& modules, bool is_sample) {
   export_records(modules.link_state.get_records(), handover);
   modules.signaling.export_hops(handover);
   modules.head_end.export_tunnels(handover);
-  handover.set_is_table_published(modules.forwarding.is_publishing());
+  modules.forwarding.export_state(handover);
   return handover.SerializeAsString();
 }
 
@@ -180,7 +180,7 @@ tl::expected<void, std::string> import_handover(const HandoverModules& modules, 
         return modules.head_end.import_tunnels(*handover);
       })
       .map([&] {
-        modules.forwarding.finish_import(handover->is_table_published());
+        modules.forwarding.import_state(*handover);
         // The reservations have not changed.
         std::erase_if(modules.context.output.events,
                       [](const Event& event) { return std::holds_alternative<LedgerEvent>(event); });

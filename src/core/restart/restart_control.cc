@@ -175,7 +175,7 @@ bool RestartControl::is_ready() const {
   };
   return phase_ == Phase::kAnnounced && synced_sequence_ == modules_.context.last_storage_sequence &&
          std::ranges::all_of(modules_.ledger.get_links(), is_link_ready) &&
-         modules_.forwarding.get_next_deadline() == kNever && !modules_.signaling.has_unsent_state() &&
+         !modules_.forwarding.is_awaiting_forwarder() && !modules_.signaling.has_unsent_state() &&
          !find_obstacle();
 }
 

@@ -21,7 +21,8 @@ void Router::Modules::execute_command(RequestId request, Command command) {
   const bool needs_log =
       !std::holds_alternative<SetLoads>(command) && !std::holds_alternative<Reconfigure>(command) &&
       !std::holds_alternative<RecoverRequestLog>(command) && !std::holds_alternative<EraseLogCopy>(command) &&
-      !std::holds_alternative<AcknowledgeForwarding>(command);
+      !std::holds_alternative<AcknowledgeForwarding>(command) &&
+      !std::holds_alternative<ReportSwitch>(command) && !std::holds_alternative<RemoveSwitch>(command);
   if (auto error = find_read_error(); error && needs_log) {
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
@@ -52,6 +53,13 @@ void Router::Modules::execute_command(RequestId request, Command command) {
           [&](EraseLogCopy& erasure) { log.erase_hosted_copy(request, erasure.owner); },
           [&](AcknowledgeForwarding& acknowledgment) {
             context.send_reply(request, forwarding.handle_acknowledgment(acknowledgment));
+          },
+          [&](ReportSwitch& report) {
+            context.send_reply(request, forwarding.handle_report(std::move(report)));
+          },
+          [&](RemoveSwitch&) {
+            forwarding.remove_switch();
+            context.send_reply(request, Done{});
           },
           [&](RestartRouter&) { context.send_reply(request, begin_restart()); },
           [&](RecoverRequestLog&) {

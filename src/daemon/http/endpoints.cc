@@ -254,6 +254,19 @@ void acknowledge_forwarding(const Call& call) {
   call.submit_command(call.get_body<AcknowledgeForwarding>());
 }
 
+void report_switch(const Call& call) {
+  auto report = call.get_body<ReportSwitch>();
+  if (report.error.size() > kMaxSwitchErrorBytes) {
+    throw InvalidRequest(
+        fmt::format("error has {} bytes; the limit is {}", report.error.size(), kMaxSwitchErrorBytes));
+  }
+  call.submit_command(std::move(report));
+}
+
+void remove_switch(const Call& call) {
+  call.submit_command(RemoveSwitch{});
+}
+
 void reoptimize_tunnels(const Call& call) {
   call.submit_command(ReoptimizeTunnels{});
 }
@@ -285,7 +298,8 @@ void recover_request_log(const Call& call) {
 // Dispatch
 
 // The calls that are refused under load shedding. A snapshot is also refused while memory is exhausted.
-enum class Cost : std::uint8_t { kLow, kHigh, kSnapshot };
+// An admin gets a critical snapshot despite a lack of time, because a switch stops forwarding without it.
+enum class Cost : std::uint8_t { kLow, kHigh, kSnapshot, kCriticalSnapshot };
 
 struct Endpoint {
   std::string_view method;
@@ -336,8 +350,10 @@ constexpr auto kEndpoints = std::to_array<Endpoint>({
      {"from_unix_us", "to_unix_us", "name", "customer", "limit"}},
     {"GET", {"v1", "database"}, Access::kReadOnly, get_database, Cost::kSnapshot, {"origin"}},
     {"GET", {"v1", "routes"}, Access::kReadOnly, list_routes, Cost::kSnapshot, {"destination"}},
-    {"GET", {"v1", "forwarding"}, Access::kReadOnly, get_forwarding_table, Cost::kSnapshot},
+    {"GET", {"v1", "forwarding"}, Access::kReadOnly, get_forwarding_table, Cost::kCriticalSnapshot},
     {"PUT", {"v1", "forwarding", "acknowledgment"}, Access::kAdmin, acknowledge_forwarding},
+    {"PUT", {"v1", "forwarding", "switch"}, Access::kAdmin, report_switch},
+    {"DELETE", {"v1", "forwarding", "switch"}, Access::kAdmin, remove_switch},
     {"GET", {"v1", "status"}, Access::kReadOnly, get_status},
     {"GET", {"v1", "ping"}, Access::kReadOnly, answer_ping},
     {"GET",
@@ -384,9 +400,11 @@ void check_options(const Endpoint& endpoint, const Call& call) {
 
 // Like check_options, for the body. An empty object has no field to ignore.
 void check_unread_body(const Endpoint& endpoint, const Call& call) {
-  static constexpr std::array kBodyReaders{
-      put_tunnel, patch_tunnel,  preview_tunnel, submit_batch,        set_load,       set_loads,
-      set_drain,  set_emulation, set_emulations, recover_request_log, erase_log_copy, acknowledge_forwarding};
+  static constexpr std::array kBodyReaders{put_tunnel,          patch_tunnel,   preview_tunnel,
+                                           submit_batch,        set_load,       set_loads,
+                                           set_drain,           set_emulation,  set_emulations,
+                                           recover_request_log, erase_log_copy, acknowledge_forwarding,
+                                           report_switch};
   if (std::ranges::count(kBodyReaders, endpoint.handle_call) == 0 &&
       !absl::StripAsciiWhitespace(call.request.body).empty() && !(call.document && call.document->empty())) {
     throw InvalidRequest(fmt::format("this call takes no body, so its fields would be ignored{}",
@@ -419,8 +437,9 @@ void run_endpoint(const Endpoint& endpoint, Call call) {
     return;
   }
   check_options(endpoint, call);
-  const bool lacks_time = endpoint.cost != Cost::kLow && call.services.is_shedding_load;
-  if (lacks_time || (endpoint.cost == Cost::kSnapshot && call.request.is_memory_exhausted)) {
+  const bool is_critical = endpoint.cost == Cost::kCriticalSnapshot && call.request.access == Access::kAdmin;
+  const bool lacks_time = endpoint.cost != Cost::kLow && !is_critical && call.services.is_shedding_load;
+  if (lacks_time || (endpoint.cost >= Cost::kSnapshot && call.request.is_memory_exhausted)) {
     ++call.services.counters.shed_requests;
     call.respond(make_retry_response("overloaded",
                                      lacks_time ? "the router is short of CPU time"

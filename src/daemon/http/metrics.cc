@@ -61,6 +61,14 @@ void add_router_metrics(MetricSet& metrics, const StatusView& status, UnixTime s
     metrics.add_gauge("api_certificate_expiry_timestamp_seconds", "When the API's certificate expires.",
                       to_seconds(*status.api_certificate_expiry));
   }
+  if (status.switch_error) {
+    metrics.add_gauge("switch_verified", "Whether the switch is known to equal the forwarding table.",
+                      status.switch_error->empty());
+  }
+  if (status.switch_verified) {
+    metrics.add_gauge("switch_verified_timestamp_seconds", "When the forwarder last found them equal.",
+                      to_seconds(*status.switch_verified));
+  }
   const std::string tunnels_help = "Saved tunnels of this head-end.";
   metrics.add_gauge("tunnels", tunnels_help, status.up_tunnel_count, {{"state", "up"}});
   metrics.add_gauge("tunnels", tunnels_help, status.down_tunnel_count, {{"state", "down"}});

@@ -145,6 +145,14 @@ CommandCall make_call(const AcknowledgeForwarding& command) {
   return {{"PUT", "/v1/forwarding/acknowledgment", format_as_json(command)}, decode_done};
 }
 
+CommandCall make_call(const ReportSwitch& command) {
+  return {{"PUT", "/v1/forwarding/switch", format_as_json(command)}, decode_done};
+}
+
+CommandCall make_call(const RemoveSwitch& /*command*/) {
+  return {{"DELETE", "/v1/forwarding/switch"}, decode_done};
+}
+
 std::string make_record_target(std::string_view resource, const RecordQuery& query) {
   std::string target =
       fmt::format("/v1/{}?from_unix_us={}&to_unix_us={}", resource, query.from.time_since_epoch().count(),

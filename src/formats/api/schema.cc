@@ -18,6 +18,7 @@ POMONA_INSTANTIATE_JSON(EmulationBody);
 POMONA_INSTANTIATE_JSON(EmulationsBody);
 POMONA_INSTANTIATE_JSON(RecoverBody);
 POMONA_INSTANTIATE_JSON(AcknowledgeForwarding);
+POMONA_INSTANTIATE_JSON(ReportSwitch);
 
 // Responses and their parts, which response_json.h decodes
 POMONA_INSTANTIATE_JSON_ENCODER(ErrorBody);

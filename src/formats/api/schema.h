@@ -336,6 +336,8 @@ void visit_fields(auto& fields, Is<StatusView> auto& status) {
   fields.add_if_set("secret_counts", status.secret_counts);
   fields.add_if_set("settings_digest", status.settings_digest);
   fields.add_if_set("peer_address_digest", status.peer_address_digest);
+  fields.add_if_set("switch_error", status.switch_error);
+  fields.add_if_set("switch_verified_unix_us", status.switch_verified);
   fields.add("counters", status.counters);
 }
 
@@ -349,6 +351,7 @@ void visit_fields(auto& fields, Is<ForwardingEntry> auto& entry) {
   fields.add("in_label", entry.in_label);
   fields.add("out_link", entry.out_link);
   fields.add("out_label", entry.out_label);
+  fields.add_optional("unconfirmed", entry.is_unconfirmed);
 }
 
 void visit_fields(auto& fields, Is<ForwardingView> auto& table) {
@@ -361,6 +364,12 @@ void visit_fields(auto& fields, Is<ForwardingView> auto& table) {
 void visit_fields(auto& fields, Is<AcknowledgeForwarding> auto& acknowledgment) {
   fields.add("boot_id", Hex{acknowledgment.boot_id});
   fields.add("version", acknowledgment.version);
+  fields.refuse_unknown_fields();
+}
+
+void visit_fields(auto& fields, Is<ReportSwitch> auto& report) {
+  fields.add("boot_id", Hex{report.boot_id});
+  fields.add_optional("error", report.error);
   fields.refuse_unknown_fields();
 }
 

@@ -259,12 +259,13 @@ HttpConnection::Task<> HttpConnection::yield_to_backlog() {
 }
 
 // Asio runs its handlers in order, so each step of an admin's request waits for one step of every other
-// connection. All read-only connections together therefore get one request or slice in each such round.
+// connection. All read-only connections together therefore get one request or slice in each such round, and
+// so do all streams of admins.
 HttpConnection::Task<> HttpConnection::wait_for_turn() {
-  auto& queue = server_->read_only_queue;
+  TurnQueue& queue = access_ == Access::kAdmin ? server_->admin_stream_queue : server_->read_only_queue;
   queue.push_back(weak_from_this());
   if (queue.size() == 1) {
-    schedule_next_turn(server_);
+    schedule_next_turn(server_, queue);
     co_return;
   }
   timeout_timer_.set_timeout(std::nullopt);
@@ -275,17 +276,18 @@ HttpConnection::Task<> HttpConnection::wait_for_turn() {
   }
 }
 
-void HttpConnection::schedule_next_turn(const std::shared_ptr<ServerState>& server) {
-  asio::post(server->acceptor.get_executor(), [server] {
-    server->read_only_queue.pop_front();
-    if (server->read_only_queue.empty()) {
+// `server` owns `queue`.
+void HttpConnection::schedule_next_turn(const std::shared_ptr<ServerState>& server, TurnQueue& queue) {
+  asio::post(server->acceptor.get_executor(), [server, &queue] {
+    queue.pop_front();
+    if (queue.empty()) {
       return;
     }
-    if (const auto connection = server->read_only_queue.front().lock()) {
+    if (const auto connection = queue.front().lock()) {
       connection->has_turn_ = true;
       connection->wakeup_timer_.cancel();
     }
-    schedule_next_turn(server);
+    schedule_next_turn(server, queue);
   });
 }
 
@@ -475,7 +477,7 @@ HttpConnection::Task<Progress> HttpConnection::produce_slice(Progress progress) 
       slice.shrink_to_fit();
       is_ready = co_await wait_for_wakeup(heartbeat_time);
     }
-    if (is_ready && access_ == Access::kReadOnly) {
+    if (is_ready && (access_ == Access::kReadOnly || source.is_endless())) {
       co_await wait_for_turn();
     }
     if (is_closed_) {

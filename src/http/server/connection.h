@@ -18,6 +18,9 @@ namespace pomona {
 
 class HttpConnection;
 
+// The first has its turn, and the others wait for theirs. See HttpConnection::wait_for_turn.
+using TurnQueue = std::deque<std::weak_ptr<HttpConnection>>;
+
 // What the connections of one server share.
 struct ServerState {
   ListenerSettings settings;
@@ -27,8 +30,8 @@ struct ServerState {
   // Null without TLS. OpenSSL counts references, so connections outlive a replaced context.
   std::shared_ptr<boost::asio::ssl::context> tls_context;
   std::vector<HttpConnection*> connections;  // Oldest first.
-  // The first has its turn, and the others wait for theirs. See HttpConnection::wait_for_turn.
-  std::deque<std::weak_ptr<HttpConnection>> read_only_queue;
+  TurnQueue read_only_queue;
+  TurnQueue admin_stream_queue;
   std::size_t pending_accept_count = 0;
   bool is_paused = false;
   std::chrono::steady_clock::time_point refusal_time;  // When the limit of connections last refused an admin.
@@ -86,7 +89,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   Task<> discard_input();
   Task<> yield_to_backlog();
   Task<> wait_for_turn();
-  static void schedule_next_turn(const std::shared_ptr<ServerState>& server);
+  static void schedule_next_turn(const std::shared_ptr<ServerState>& server, TurnQueue& queue);
 
   Refusal admit_request(const RequestParser& parser);
   Task<Refusal> read_body(RequestParser& parser);

@@ -218,6 +218,10 @@ bool Exemptions::may_raise_alarm(const std::string& router, const AlarmEvent& al
   if (alarm.code == "link_too_slow") {
     return was_impaired(parse_name_after("link ", alarm.message), now_);
   }
+  // A router that was stopped has answered none of its forwarder's calls.
+  if (alarm.code == "switch_unverified") {
+    return has_time_since(process_start_times_, router, now_ - options_.recovery_time);
+  }
   // These follow from adjacency losses, each of which needs its own cause, and from the workload's loads.
   if (alarm.code == "link_unstable" || alarm.code == "load_expired") {
     return true;

@@ -7,6 +7,7 @@ namespace pomona {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Optional;
 
@@ -38,6 +39,10 @@ class Forwarding : public Scenario {
     get_simulator().post_input(router, [&](Router& core) { table = core.get_forwarding_table(); });
     run_until_done(get_simulator(), [&] { return table.has_value(); });
     return table->entries;
+  }
+
+  void report_switch(const std::string& router, const std::string& error = "") {
+    EXPECT_EQ(get_outcome(run_command(router, ReportSwitch{get_status(router).boot_id, error})), "ok");
   }
 
   // Returns the flow that the real forwarder makes of `entry`, which has no prefix.
@@ -198,6 +203,123 @@ TEST_F(Forwarding, HeadEndThatIsCatchingUpPublishesALateActivation) {
   EXPECT_THAT(follow_labels("partner"), Optional(ElementsAre("ae", "ed")));
   EXPECT_THAT(follow_labels("video"), Optional(ElementsAre("ac", "cd")));
   get_network().partition_management_network({});
+}
+
+TEST_F(Forwarding, HeadEndOnAnOldDiskPublishesNoPrefixUntilItHasCaughtUp) {
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/acme", {.tail_end = "b", .bandwidth_mbps = 100, .prefixes = video.prefixes});
+  add_tunnel("a/wide", {.tail_end = "c", .bandwidth_mbps = 100, .prefixes = {"0.0.0.0/0"}});
+  run_for(1s);
+  apply_action(SnapshotDiskAction{"a"});
+  EXPECT_EQ(get_outcome(delete_tunnel("a/acme")), "ok");
+  add_tunnel("a/video", video);
+  run_for(1s);
+  std::map<std::string, ForwardingEntry> entries;
+  get_network().set_output_hook([&](const std::string& router, Output& output) {
+    for (const Event& event : output.events) {
+      if (const auto* change = std::get_if<ForwardingEvent>(&event); change != nullptr && router == "a") {
+        entries[change->entry.tunnel.name] = change->entry;
+        EXPECT_THAT(entries["acme"].prefixes, IsEmpty());
+        const ForwardingEntry& wide = entries["wide"];
+        EXPECT_FALSE(wide.action == ForwardingAction::kPush && !wide.prefixes.empty() &&
+                     entries["video"].prefixes.empty());
+      }
+    }
+  });
+  get_network().partition_management_network({"a"});
+  restart_router("a", DiskChoice::kSnapshot);
+  run_for(5s);
+  EXPECT_THAT(follow_labels("acme"), Optional(ElementsAre("ab")));
+  get_network().partition_management_network({});
+  wait_for_convergence();
+  EXPECT_EQ(entries["video"].prefixes, video.prefixes);
+  EXPECT_EQ(entries["wide"].action, ForwardingAction::kPush);
+  get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
+}
+
+TEST_F(Forwarding, ReadingTheTableStoresNoLabelRange) {
+  start_network(make_diamond());
+  std::ignore = get_entries("b");
+  add_tunnel("a/video", video);
+  EXPECT_EQ(get_entries("b").at(0).in_label, kMinLabel);
+}
+
+// Each router is paused just before it would notice the failure of the next one.
+TEST_F(Forwarding, EntryOfAnUnconfirmedTunnelSaysSo) {
+  start_network({{"ab"}, {"bc"}, {"cd"}, {"de"}, {"ef"}, {"fg"}, {"gh"}});
+  add_tunnel("a/video", {.tail_end = "h", .bandwidth_mbps = 100, .prefixes = video.prefixes});
+  run_for(3s);
+  EXPECT_FALSE(get_entries("a").at(0).is_unconfirmed);
+  for (const std::string router : {"g", "f", "e", "d"}) {
+    apply_action(PauseRouterAction{router});
+    run_for(495ms);
+  }
+  ASSERT_EQ(get_tunnel("a/video").reason.value().code, ReasonCode::kUnconfirmed);
+  EXPECT_TRUE(get_entries("a").at(0).is_unconfirmed);
+  for (const std::string router : {"g", "f", "e", "d"}) {
+    apply_action(ResumeRouterAction{router});
+  }
+}
+
+TEST_F(Forwarding, LateForwarderOfAHeadEndCountsAsATimeout) {
+  start_diamond({3s, 1ms, 1ms, 1ms});
+  add_tunnel("a/video", video);
+  run_for(5s);
+  submit_command("b", SetDrain{{DrainKind::kRouter, "b"}, true});
+  EXPECT_GT(count_dropped_packets(5s), 0);
+  EXPECT_EQ(get_status("a").counters.at("forwarder_timeouts"), 1);
+  run_for(5s);
+}
+
+TEST_F(Forwarding, SwitchIsUnverifiedWhileItsForwarderIsSilent) {
+  allow_violations("switch_unverified");
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  EXPECT_EQ(get_status("b").switch_error, std::nullopt);
+  report_switch("b");
+  run_for(2 * kSwitchVerificationInterval);
+  EXPECT_EQ(get_status("b").switch_error, "");
+  run_for(kSwitchVerificationInterval + 1s);
+  const StatusView status = get_status("b");
+  EXPECT_THAT(status.switch_error, Optional(HasSubstr("stopped reporting")));
+
+  EXPECT_EQ(get_outcome(run_command("b", RestartRouter{})), "ok");
+  run_for(1s);
+  ASSERT_NE(get_status("b").boot_id, status.boot_id);
+  EXPECT_EQ(get_status("b").switch_error, status.switch_error);
+  EXPECT_EQ(get_status("b").switch_verified, status.switch_verified);
+
+  report_switch("b");
+  EXPECT_EQ(get_status("b").switch_error, "");
+  report_switch("b", "no port");
+  EXPECT_EQ(get_status("b").switch_error, "no port");
+}
+
+TEST_F(Forwarding, RouterExpectsItsForwarderAfterACrashUntilTheSwitchIsRemoved) {
+  allow_violations("switch_unverified");
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  report_switch("b");
+  run_for(1s);
+  restart_router("b");
+  run_for(3s);
+  EXPECT_THAT(get_status("b").switch_error, Optional(HasSubstr("stopped reporting")));
+  EXPECT_EQ(get_outcome(run_command("b", RemoveSwitch{})), "ok");
+  run_for(1s);
+  restart_router("b");
+  run_for(3s);
+  EXPECT_EQ(get_status("b").switch_error, std::nullopt);
+}
+
+TEST_F(Forwarding, SwitchThatLacksAChangeIsUnverifiedBeforeTheNextReportIsDue) {
+  allow_violations("switch_unverified");
+  start_diamond({1ms, 4s, 1ms, 1ms});
+  run_for(5s);
+  report_switch("b");
+  report_switch("d");
+  add_tunnel("a/video", video);
+  run_for(kEntryLingerTime + 100ms);
+  EXPECT_THAT(get_status("b").switch_error, Optional(HasSubstr("not programmed")));
+  EXPECT_EQ(get_status("d").switch_error, "");
+  run_for(5s);
 }
 
 TEST_F(Forwarding, SlowForwarderDelaysOnlyOneSetup) {

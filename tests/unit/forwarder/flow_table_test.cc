@@ -88,6 +88,21 @@ TEST_F(FlowTableTest, SharedPrefixTakesTheFirstTunnelWithAPath) {
   }
 }
 
+TEST_F(FlowTableTest, UnconfirmedTunnelKeepsAPrefixOnlyIfNoOtherIsUp) {
+  const auto unconfirm_tunnel = [&](const std::string& name) {
+    ForwardingEntry entry = make_push(name, 16);
+    entry.is_unconfirmed = true;
+    table.set_entry(entry);
+    return take_changes().back().instructions.value().metadata;
+  };
+  table.set_entry({ForwardingAction::kDrop, {"a", "down"}, {"10.0.0.0/8"}});
+  table.set_entry(make_push("first", 16));
+  table.set_entry(make_push("second", 16));
+  std::ignore = take_changes();
+  EXPECT_EQ(unconfirm_tunnel("first"), get_metadata("second"));
+  EXPECT_EQ(unconfirm_tunnel("second"), get_metadata("first"));
+}
+
 TEST_F(FlowTableTest, EntryGetsItsFlowOnceThePortExists) {
   ports.erase("eth2");
   table.set_entry(swap);

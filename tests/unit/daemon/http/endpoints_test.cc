@@ -130,6 +130,7 @@ TEST_F(Endpoints, LoadSheddingSparesObservationAndRemedies) {
   EXPECT_TRUE(backend.commands.empty());
   for (const auto& [method, target] : {std::pair("GET", "/v1/events?follow=true"),
                                        {"GET", "/metrics"},
+                                       {"GET", "/v1/forwarding"},
                                        {"PUT", "/v1/drains/router/a"},
                                        {"GET", "/v1/status"}}) {
     EXPECT_LT(send_request({method, target}).status, 300) << target;

@@ -30,9 +30,24 @@ class SilentSource final : public BodySource {
   void append_heartbeat(std::string& slice) override { slice += "heartbeat"; }
 };
 
+// Always has another slice, and counts them.
+class BusySource final : public BodySource {
+ public:
+  explicit BusySource(std::size_t& slice_count) : slice_count_(slice_count) {}
+  Progress produce_slice(std::string& slice) override {
+    ++slice_count_;
+    slice += 'x';
+    return Progress::kMore;
+  }
+  [[nodiscard]] bool is_endless() const override { return true; }
+
+ private:
+  std::size_t& slice_count_;
+};
+
 constexpr std::size_t kLargeBodyBytes = std::size_t{16} << 20U;
 
-// It echoes the body, except on the targets /stream, /large and /hold.
+// It echoes the body, except on the targets /stream, /busy, /large and /hold.
 struct EchoService : HttpService {
   [[nodiscard]] tl::expected<Access, HttpResponse> authorize(const Credentials& credentials) const override {
     if (credentials.token.empty()) {
@@ -45,6 +60,8 @@ struct EchoService : HttpService {
     requests.push_back(request);
     if (request.target == "/stream") {
       respond({.source = std::make_shared<SilentSource>()});
+    } else if (request.target == "/busy") {
+      respond({.source = std::make_shared<BusySource>(busy_slice_count)});
     } else if (request.target == "/large") {
       respond({.body = std::string(kLargeBodyBytes, 'x')});
     } else if (request.target != "/hold") {
@@ -59,6 +76,7 @@ struct EchoService : HttpService {
   }
 
   std::vector<HttpRequest> requests;
+  std::size_t busy_slice_count = 0;
   std::vector<ClientProblem> problems;
 };
 
@@ -313,6 +331,17 @@ TEST_F(Listener, ReadOnlyClientsShareOneTurnAgainstAnAdmin) {
   EXPECT_THAT(receive_header(open_socket(make_header("GET /", "admin"))), StartsWith("HTTP/1.1 200"));
   EXPECT_LT(service->requests.size(), kClientCount / 2);
   run_until([&] { return service->requests.size() == 30 * kClientCount + 1; });
+}
+
+TEST_F(Listener, StreamsOfAdminsShareOneTurnAgainstARequest) {
+  constexpr std::size_t kStreamCount = 100;
+  for (std::size_t count = 0; count < kStreamCount; ++count) {
+    open_socket(make_header("GET /busy", "admin"));
+  }
+  run_until([&] { return service->busy_slice_count > 10 * kStreamCount; });
+  service->busy_slice_count = 0;
+  EXPECT_THAT(receive_header(open_socket(make_header("GET /", "admin"))), StartsWith("HTTP/1.1 200"));
+  EXPECT_LT(service->busy_slice_count, kStreamCount / 2);
 }
 
 // The client takes 3 s for the third of the send buffer after which the socket is writable.
