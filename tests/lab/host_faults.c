@@ -46,6 +46,14 @@ int fdatasync(int descriptor) {
   return (int)syscall(SYS_fdatasync, descriptor);
 }
 
+// Each query of records opens their file.
+int open64(const char* path, int flags, mode_t mode) {
+  if (strstr(path, "outages.db")) {
+    wait_for_recovery("stalled_query");
+  }
+  return (int)syscall(SYS_openat, -100 /* AT_FDCWD */, path, flags, mode);
+}
+
 ssize_t write(int descriptor, const void* bytes, size_t size) {
   const char* path = read_descriptor_path(descriptor);
   if (strstr(path, "refused-reload") && has_fault("full_disk")) {

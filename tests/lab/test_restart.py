@@ -1,4 +1,5 @@
 """`pomona router restart` on real processes."""
+import concurrent.futures
 import contextlib
 import os
 import re
@@ -75,6 +76,24 @@ def test_a_slow_disk_interrupts_no_tunnel(create_lab, tmp_path):
     (tmp_path / "slow_disk").unlink()
     assert list_paths(lab) == paths
     assert lab.run_json("outages")["outages"] == []
+
+
+def test_a_running_query_gets_503_and_delays_nothing(create_lab, tmp_path):
+    lab = create_lab()
+    lab.start(make_ring(), env=make_fault_environment(tmp_path))
+    lab.add_tunnel("r0", "video", "r1", 1000)
+    paths = list_paths(lab)
+    lab.run("outages")
+    (tmp_path / "stalled_query").touch()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        query = executor.submit(lab.call_api, "r0", "GET", "/v1/availability")
+        assert not concurrent.futures.wait([query], timeout=0.5).done
+        try:
+            lab.run("router", "restart", "r0", "--timeout", "10")
+        finally:
+            (tmp_path / "stalled_query").unlink()
+        assert query.result()[0] == 503
+    assert list_paths(lab) == paths and lab.run_json("outages")["outages"] == []
 
 
 def test_an_interrupted_run_can_be_repeated(ring):

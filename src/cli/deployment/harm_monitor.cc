@@ -8,21 +8,30 @@ namespace {
 constexpr std::chrono::milliseconds kHarmBatchingInterval(50);
 constexpr Duration kHarmReconnectDelay = std::chrono::milliseconds(50);
 
+}  // namespace
+
 // A preemption or a request is the doing of a client.
 std::optional<std::string> describe_harm(const std::string& router, const Event& event) {
   if (const auto* adjacency = std::get_if<AdjacencyEvent>(&event);
       adjacency != nullptr && !adjacency->is_up) {
     return fmt::format("{} lost the link {}: {}", router, adjacency->link, adjacency->message);
   }
-  if (const auto* tunnel = std::get_if<TunnelEvent>(&event);
-      tunnel != nullptr && tunnel->state == TunnelState::kDown &&
-      (tunnel->cause == ChangeCause::kLinkFailure || tunnel->cause == ChangeCause::kUnconfirmed)) {
-    return fmt::format("{}/{} went down by {}", router, tunnel->name, get_enum_name(tunnel->cause));
+  const auto* tunnel = std::get_if<TunnelEvent>(&event);
+  if (tunnel == nullptr) {
+    return std::nullopt;
+  }
+  const ChangeCause cause = tunnel->cause;
+  if (tunnel->state == TunnelState::kDown && cause != ChangeCause::kPreemption &&
+      cause != ChangeCause::kRequest && cause != ChangeCause::kStart && cause != ChangeCause::kRestoration) {
+    return fmt::format("{}/{} went down by {}", router, tunnel->name, get_enum_name(cause));
+  }
+  // A switch to the standby path and a repair have no `down` event.
+  if (tunnel->state == TunnelState::kUp && cause == ChangeCause::kRestoration &&
+      tunnel->setup.attempt_count == 0) {
+    return fmt::format("{}/{} lost its path", router, tunnel->name);
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 EventQuery HarmMonitor::make_first_query() {
   return {.after = UINT64_MAX, .kinds = {EventKind::kTunnel, EventKind::kAdjacency}};

@@ -7,6 +7,9 @@
 
 namespace pomona {
 
+// Describes `event` of `router` if a restart may have caused it, and it shows a lost link or path.
+std::optional<std::string> describe_harm(const std::string& router, const Event& event);
+
 class HarmMonitor {
  public:
   // The events up to each router's page do not count.

@@ -71,7 +71,15 @@ class HttpServer::Service : public HttpService {
   void handle_request(const HttpRequest& request, const ResponseHandler& respond) override {
     if (request.router_name.empty() || settings_.router_name.empty() ||
         request.router_name == settings_.router_name) {
-      dispatch_request(services_, request, respond);
+      const std::uint64_t number = ++last_request_number_;
+      open_requests_->emplace(number, OpenRequest{respond, request.method == "GET"});
+      // This copy of `respond` keeps `request` valid, also after a rejection.
+      dispatch_request(services_, request,
+                       [open_requests = open_requests_, number, respond](HttpResponse response) {
+                         if (open_requests->erase(number) > 0) {
+                           respond(std::move(response));
+                         }
+                       });
     } else {
       respond(make_error_response(421, "wrong_router",
                                   fmt::format("{:.80} was not reached: the router {} answers at its address",
@@ -93,6 +101,15 @@ class HttpServer::Service : public HttpService {
     services_.backend.log_warning(is_denied ? "api_access_denied" : "api_connection_limit", message);
   }
 
+  // Retry-After promises that a call has had no effect.
+  void reject_open_requests() {
+    const std::string message = fmt::format("{} is restarting", settings_.router_name);
+    for (const auto& [number, request] : std::exchange(*open_requests_, {})) {
+      request.respond(request.is_read ? make_retry_response("not_ready", message)
+                                      : make_error_response(503, "not_ready", message));
+    }
+  }
+
   void set_load_shedding(bool is_enabled) { services_.is_shedding_load = is_enabled; }
 
   void apply_settings(const HttpSettings& settings) {
@@ -104,9 +121,17 @@ class HttpServer::Service : public HttpService {
   EventBuffer& get_events() { return services_.events; }
 
  private:
+  struct OpenRequest {
+    ResponseHandler respond;
+    bool is_read = false;
+  };
+  using OpenRequests = std::map<std::uint64_t, OpenRequest>;
+
   HttpSettings settings_;
   TokenOwners owners_;
   ApiServices services_;
+  std::shared_ptr<OpenRequests> open_requests_ = std::make_shared<OpenRequests>();
+  std::uint64_t last_request_number_ = 0;
 };
 
 std::optional<std::string> find_http_settings_error(const HttpSettings& settings) {
@@ -151,6 +176,10 @@ bool HttpServer::publish_events(const std::vector<Event>& events, UnixTime time)
 
 void HttpServer::set_load_shedding(bool is_enabled) {
   service_->set_load_shedding(is_enabled);
+}
+
+void HttpServer::reject_open_requests() {
+  service_->reject_open_requests();
 }
 
 std::uint16_t HttpServer::get_port() const {

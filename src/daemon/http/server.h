@@ -48,6 +48,11 @@ class HttpServer {
   // with which an operator observes or relieves the router are still served.
   void set_load_shedding(bool is_enabled);
 
+  // Answers every request that has no response yet with 503, because the process is about to end.
+  void reject_open_requests();
+  // Closes the listener and all connections. Unlike the destructor, it waits for no background job.
+  void close_listener() { listener_.reset(); }
+
   [[nodiscard]] HttpListener& get_listener() { return *listener_; }
   [[nodiscard]] std::uint16_t get_port() const;
 

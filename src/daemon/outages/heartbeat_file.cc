@@ -36,10 +36,9 @@ std::optional<Heartbeat> HeartbeatFile::read_heartbeat() const {
   return is_intact ? std::optional(stored.heartbeat) : std::nullopt;
 }
 
-void HeartbeatFile::write_heartbeat(const Heartbeat& heartbeat, bool syncs) {
+void HeartbeatFile::write_heartbeat(const Heartbeat& heartbeat) {
   const StoredHeartbeat stored{heartbeat, hash_heartbeat(heartbeat)};
-  if (::pwrite(file_.get(), &stored, sizeof(stored), 0) != sizeof(stored) ||
-      (syncs && ::fdatasync(file_.get()) != 0)) {
+  if (::pwrite(file_.get(), &stored, sizeof(stored), 0) != sizeof(stored) || ::fdatasync(file_.get()) != 0) {
     throw std::system_error(errno, std::generic_category(), "write the heartbeat");
   }
 }

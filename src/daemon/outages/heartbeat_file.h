@@ -27,8 +27,8 @@ class HeartbeatFile {
 
   // Returns nullopt if the file is new or damaged.
   [[nodiscard]] std::optional<Heartbeat> read_heartbeat() const;
-  // With `syncs`, it returns once the heartbeat is durable.
-  void write_heartbeat(const Heartbeat& heartbeat, bool syncs);
+  // Returns once the heartbeat is durable.
+  void write_heartbeat(const Heartbeat& heartbeat);
 
  private:
   FileDescriptor file_;

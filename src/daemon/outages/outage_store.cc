@@ -84,11 +84,6 @@ void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limi
   if (!connection_) {
     open_files();
   }
-  if (!syncs_) {
-    // A power loss may then undo the last transactions, but cannot corrupt the file.
-    connection_->execute_script("PRAGMA synchronous = NORMAL; PRAGMA wal_autocheckpoint = 0");
-    connection_->set_checkpoint_on_close(false);
-  }
   if (batch.session) {
     start_session(*batch.session, batch.now);
   }
@@ -111,7 +106,7 @@ void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limi
   }
   heartbeat_ = next;
   if (batch.recorded_until) {
-    heartbeat_file_->write_heartbeat(next, syncs_);
+    heartbeat_file_->write_heartbeat(next);
   }
 }
 
@@ -135,7 +130,7 @@ void OutageStore::handle_failure(const std::exception& error, const OutageBatch&
   if (std::optional<Heartbeat> stored = heartbeat_file_ ? heartbeat_file_->read_heartbeat() : std::nullopt) {
     stored->alive_until_unix_us = to_unix_us(batch.now.wall);
     try {
-      heartbeat_file_->write_heartbeat(*stored, syncs_);
+      heartbeat_file_->write_heartbeat(*stored);
     } catch (const std::system_error& heartbeat_error) {
       error_ += fmt::format("; {}", heartbeat_error.what());
     }

@@ -30,8 +30,6 @@ class OutageStore {
 
   // After a failure, each batch fails until one starts a session. The time between is recorded as unknown.
   tl::expected<void, std::string> write_batch(const OutageBatch& batch, const OutageLimits& limits);
-  // Later batches and the destructor leave their writes in the page cache, which outlasts an execve.
-  void disable_syncs() { syncs_ = false; }
   [[nodiscard]] const OutageTotals& get_totals() const { return totals_; }
 
  private:
@@ -84,7 +82,6 @@ class OutageStore {
   std::optional<SqliteConnection> connection_;
   std::map<const char*, SqliteStatement> statements_;  // By the address of their text.
   bool has_transaction_ = false;
-  bool syncs_ = true;
   std::optional<Session> session_;
   std::string error_;  // Why there is no session.
   // The last record, if the clock was behind it at the start. The time from then is unknown once it has

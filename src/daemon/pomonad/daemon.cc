@@ -43,9 +43,7 @@ tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_
   handover.reset();
   handover = daemon.serve_until_stopped();
   if (handover) {
-    // The evidence ages meanwhile, so no other destructor runs. That of the store would wait for the disk.
-    daemon.records_->disable_syncs();
-    daemon.records_.reset();
+    // The evidence ages meanwhile, so no destructor runs. It could wait for the disk, or for a query.
     handover->start_error = execute_program(*handover, arguments);
   }
   return {};
@@ -144,6 +142,10 @@ void Daemon::publish_events(const std::vector<Event>& events, UnixTime time) {
   }
   for (const Event& event : events) {
     log_.write_event(event);
+  }
+  if (std::ranges::any_of(events,
+                          [](const Event& event) { return std::holds_alternative<TunnelEvent>(event); })) {
+    tunnel_event_time_ = read_monotonic_clock();
   }
 }
 

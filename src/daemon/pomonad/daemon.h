@@ -28,6 +28,9 @@ class Daemon : private ApiBackend {
                                              const SignalReceiver& signals, Log& log, char* const* arguments);
 
  private:
+  // Before a handover, the API accepts no connection, finishes its open requests, and rejects the slow ones.
+  enum class ApiPhase : std::uint8_t { kServing, kFinishing, kRejecting };
+
   struct Resources {
     FileDescriptor listener;
     FileDescriptor datagram_socket;
@@ -60,8 +63,9 @@ class Daemon : private ApiBackend {
 
   // In daemon_restart.cc.
   void begin_restart(ReplyHandler handle_reply);
-  // Follows each slice. Returns true once the router is ready and the API has answered its open requests.
+  // Follows each slice. Returns true once nothing remains that could delay the next program.
   bool prepare_handover();
+  void begin_api_phase(ApiPhase phase, Duration duration);
   ProcessHandover finish_handover();
   // The result has no descriptors.
   ProcessHandover export_handover();
@@ -97,8 +101,10 @@ class Daemon : private ApiBackend {
   bool is_stopping_ = false;
   std::filesystem::path program_path_ = get_program_path();
   bool is_rehearsing_ = false;
-  TimePoint api_pause_end_ = kNever;
-  std::string restart_error_;  // Why the last restart has returned to this program.
+  ApiPhase api_phase_ = ApiPhase::kServing;
+  TimePoint api_phase_end_;
+  TimePoint tunnel_event_time_;  // Of the last one.
+  std::string restart_error_;    // Why the last restart has returned to this program.
   std::string configuration_error_;
   std::optional<FileRefusal> refusal_;  // Since the last accepted file.
   std::optional<CertificateValidity> served_certificate_;

@@ -9,7 +9,9 @@ namespace pomona {
 namespace {
 
 // For the API's open requests, while the neighbors hold their signaling.
-constexpr Duration kMaxApiPause = std::chrono::milliseconds(100);
+constexpr Duration kMaxResponseWait = std::chrono::milliseconds(100);
+// For the 503s of those that remain.
+constexpr Duration kMaxRejectionWait = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -44,27 +46,41 @@ void Daemon::begin_restart(ReplyHandler handle_reply) {
 }
 
 bool Daemon::prepare_handover() {
-  const bool is_ready = host_.get_router().is_ready_for_handover() && running_reload_handlers_.empty() &&
-                        records_->is_writer_idle();
-  if (!is_ready && api_pause_end_ == kNever) {
+  const bool is_ready = host_.get_router().is_ready_for_handover() && !is_stopping_ && !is_rehearsing_ &&
+                        running_reload_handlers_.empty() && records_->flush_records(tunnel_event_time_);
+  if (!is_ready && api_phase_ == ApiPhase::kServing) {
     return false;
   }
   HttpListener& listener = http_->get_listener();
-  const bool has_pause_ended = api_pause_end_ <= read_monotonic_clock();
-  if (is_ready && api_pause_end_ != kNever) {
-    return has_pause_ended || !listener.has_open_requests();
+  const bool has_phase_ended = api_phase_end_ <= read_monotonic_clock();
+  if (!is_ready) {
+    if (has_phase_ended) {
+      begin_api_phase(ApiPhase::kServing, {});
+    }
+  } else if (api_phase_ == ApiPhase::kServing) {
+    begin_api_phase(ApiPhase::kFinishing, kMaxResponseWait);
+  } else if (!listener.has_open_requests() || (api_phase_ == ApiPhase::kRejecting && has_phase_ended)) {
+    return true;
+  } else if (api_phase_ == ApiPhase::kFinishing && has_phase_ended) {
+    begin_api_phase(ApiPhase::kRejecting, kMaxRejectionWait);
   }
-  if (is_ready || has_pause_ended) {
-    api_pause_end_ = is_ready ? read_monotonic_clock() + kMaxApiPause : kNever;
-    listener.set_paused(is_ready);
+  if (api_phase_ == ApiPhase::kRejecting) {
+    http_->reject_open_requests();
     loop_.schedule_api_handlers();
   }
   return false;
 }
 
+void Daemon::begin_api_phase(ApiPhase phase, Duration duration) {
+  api_phase_ = phase;
+  api_phase_end_ = read_monotonic_clock() + duration;
+  http_->get_listener().set_paused(phase != ApiPhase::kServing);
+  loop_.schedule_api_handlers();
+}
+
 ProcessHandover Daemon::finish_handover() {
   FileDescriptor api_socket(dup(http_->get_listener().get_socket()));
-  http_.reset();  // Nothing would read a request that an idle connection got during the export.
+  http_->close_listener();  // Nothing would read a request that an idle connection got during the export.
   ProcessHandover handover = export_handover();
   handover.link_socket = FileDescriptor(dup(transport_.get_listener()));
   handover.datagram_socket = FileDescriptor(dup(transport_.get_datagram_socket()));

@@ -76,12 +76,17 @@ RecordService::~RecordService() {
 }
 
 TimePoint RecordService::get_next_deadline() const {
-  return waiting_queries_.empty() ? due_time_ : std::min(due_time_, earliest_time_);
+  return is_pass_requested() ? std::min(due_time_, earliest_time_) : due_time_;
+}
+
+bool RecordService::flush_records(TimePoint time) {
+  flush_time_ = time;
+  return time <= pass_start_ && !is_pass_running_ && writer_state_.batch_count == 0;
 }
 
 void RecordService::run_due_work() {
   const TimePoint now = read_monotonic_clock();
-  if (now < earliest_time_ || (now + kPassSlack < due_time_ && waiting_queries_.empty())) {
+  if (now < earliest_time_ || (now + kPassSlack < due_time_ && !is_pass_requested())) {
     return;
   }
   const auto postpone = [this](TimePoint time) {
@@ -123,6 +128,7 @@ std::optional<CommandError> RecordService::submit_next_batch(bool is_last) {
   }
   if (!std::exchange(is_pass_running_, !batch->recorded_until)) {
     pass_queries_ = std::exchange(waiting_queries_, {});
+    pass_start_ = batch->now.monotonic;
   }
   due_time_ = earliest_time_ = batch->now.monotonic;
   if (batch->recorded_until) {

@@ -29,9 +29,9 @@ class RecordService final : public RecordBackend {
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   void add_counters(Counters& counters) const;
-  [[nodiscard]] bool is_writer_idle() const { return writer_state_.batch_count == 0; }
-  // Requires is_writer_idle(). The last pass then does not wait for the disk.
-  void disable_syncs() { store_.disable_syncs(); }
+  // Returns whether the file has all that happened before `time`, and no write is running. Otherwise it
+  // starts a pass as soon as it may.
+  bool flush_records(TimePoint time);
 
   void query_outages(RecordQuery query, Handler<OutagePage> handle_result) override;
   void query_availability(RecordQuery query, Handler<AvailabilityReport> handle_result) override;
@@ -54,6 +54,9 @@ class RecordService final : public RecordBackend {
     std::string last_error;
   };
 
+  [[nodiscard]] bool is_pass_requested() const {
+    return !waiting_queries_.empty() || flush_time_ > pass_start_;
+  }
   void start_change_query();
   void submit_query(Query query);
   void answer_queries(const std::shared_future<PassResult>& result);
@@ -67,6 +70,8 @@ class RecordService final : public RecordBackend {
   TimePoint recorded_until_;  // By the last pass.
   TimePoint due_time_;        // Of the next batch.
   TimePoint earliest_time_;   // Of the next batch, for a query.
+  TimePoint pass_start_;      // Of the last pass, or of the running one.
+  TimePoint flush_time_;      // A pass must start after it.
   bool is_pass_running_ = false;
   std::vector<Query> waiting_queries_;
   std::vector<Query> pass_queries_;  // They arrived before the running pass started.
