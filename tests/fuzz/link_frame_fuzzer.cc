@@ -84,6 +84,23 @@ void run_script(FuzzNetwork& network) {
   network.run_for(1500ms);
 }
 
+// When d returns, a tunnel of a has the bandwidth of its last path, so d claims the link.
+void run_claim_script(FuzzNetwork& network) {
+  const PutTunnel request{"filling", {.tail_end = "leaf0", .bandwidth_mbps = 10}};
+  network.submit_command("d", request);
+  network.run_for(50ms);
+  for (const char* link : {"bd", "cd"}) {
+    network.apply_action(CutAction{{CutTargetKind::kLink, link}});
+  }
+  network.run_for(1500ms);
+  network.submit_command("a", request);
+  network.run_for(50ms);
+  for (const char* link : {"bd", "cd"}) {
+    network.apply_action(RepairAction{{CutTargetKind::kLink, link}});
+  }
+  network.run_for(1500ms);
+}
+
 // A refusal polls only if it needs more than 32 routers to confirm their links.
 constexpr std::size_t kPollLeafCount = 30;
 
@@ -101,7 +118,8 @@ void run_poll_script(FuzzNetwork& network) {
 }  // namespace
 
 void run_input(std::string_view input) {
-  run_with_corrupt_frames(FrameKind::kLink, {{run_script}, {run_poll_script, kPollLeafCount}}, input);
+  run_with_corrupt_frames(FrameKind::kLink,
+                          {{run_script}, {run_poll_script, kPollLeafCount}, {run_claim_script, 1}}, input);
 }
 
 }  // namespace pomona

@@ -12,25 +12,18 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 // pacing intervals. A tunnel that stays longer while no other leaves has nowhere to go.
 constexpr Duration kMaxTimeWithoutProgress = std::chrono::seconds(3);
 
-// A move that has started ends within this time.
-constexpr Duration kMaxMoveTime = std::chrono::milliseconds(1200);
-
 // Follows one head-end through the pass that an undrain starts. Continuous writes may start further ones.
 struct ReoptimizationProgress {
   // Returns whether the pass has ended.
   bool record_status(StatusView& status, bool is_flooded) {
-    const Clock::time_point now = Clock::now();
     if (!scheduled_count && is_flooded) {
       scheduled_count = status.counters["reoptimizations_scheduled"];
     }
-    if (scheduled_count && status.counters["reoptimizations_started"] >= *scheduled_count) {
-      moves_deadline = std::min<Clock::time_point>(moves_deadline, now + kMaxMoveTime);
-    }
-    return scheduled_count && (!status.has_pending_moves || now >= moves_deadline);
+    return scheduled_count &&
+           (!status.has_pending_moves || status.counters["reoptimizations_finished"] >= *scheduled_count);
   }
 
   std::optional<std::uint64_t> scheduled_count;
-  Clock::time_point moves_deadline = Clock::time_point::max();
 };
 
 }  // namespace

@@ -34,6 +34,7 @@ class TeDatabase {
   [[nodiscard]] SrlgIndex& get_srlg_index() { return srlg_index_; }
   [[nodiscard]] LedgerQueries& get_ledger_queries() { return ledger_queries_; }
   [[nodiscard]] const LedgerQueries& get_ledger_queries() const { return ledger_queries_; }
+  [[nodiscard]] DatagramForwarder& get_datagrams() { return datagrams_; }
   [[nodiscard]] TopologyPoll& get_topology_poll() { return topology_poll_; }
   // Brings the own links and the avoided marks up to date, so call it for each search.
   [[nodiscard]] const BandwidthView& get_bandwidth();

@@ -19,8 +19,9 @@ enum class SetupKind : std::uint8_t {
   kReplacement,     // The active LSP stays unconfirmed.
   kCapacityMove,    // A link of the path shrinks or is removed.
   kDrainMove,
-  kPartnerMove,  // Out of the way of a diverse partner, or back.
-  kReturnMove,   // To the path that a backup lists.
+  kPartnerMove,   // Out of the way of a diverse partner, or back.
+  kReturnMove,    // To the path that a backup lists.
+  kRecoveryMove,  // To an earlier path. See PathRecovery.
   kCongestionMove,
   kReoptimization,
   kStandbyBuild,  // A protected tunnel is up, and has no standby path.
@@ -50,7 +51,6 @@ enum class DetourUse : std::uint8_t {
 // What ends a move once its timeout has passed, which it may have spent in the queue or on one round trip.
 enum class MoveExpiry : std::uint8_t {
   kNoExpiry,
-  kAtOnce,
   kAfterTimeout,  // An attempt has timed out, or several have failed in a row.
   kAfterRetries,  // Only the latter. The Path of an attempt that timed out may have queued for a slow link.
 };
@@ -98,8 +98,9 @@ inline constexpr auto kSetupPolicies = [] {
       {Class::kMove, Cause::kDiversity, kSuggestion, false, kNoDrains, kKeepPath, kNoDetour, kAfterTimeout,
        std::chrono::seconds(2)},
       {Class::kMove, Cause::kRequest, kSuggestion, false, kNoDrains, kKeepPath},
+      {Class::kMove, Cause::kReoptimization, kSuggestion, false, kNoDrains, kKeepPath},
       {Class::kMove, Cause::kCongestion, kUncongested, false, kNoDrains, kKeepPath},
-      {Class::kMove, Cause::kReoptimization, kUncongested, false, kNoDrains, kKeepPath, kNoDetour, kAtOnce},
+      {Class::kMove, Cause::kReoptimization, kUncongested, false, kNoDrains, kKeepPath},
       {Class::kMove, Cause::kStandby, kUnreserved, false, kNoDrains, kKeepPath},
   });
 }();

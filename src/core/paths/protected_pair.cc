@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "core/paths/diverse_pair.h"
 #include "core/paths/edge_filter.h"
 #include "core/paths/explicit_route.h"
@@ -90,6 +92,52 @@ std::optional<std::pair<Path, Path>> search_pair(PathFinder& finder, const Bandw
   return find_diverse_pair(finder, view, query, query, Diversity::kNode);
 }
 
+// A pair that preempts on fewer edges lacks one of the edges on which `best_pair` does, so each branch
+// excludes one.
+void reduce_preemption(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+                       std::pair<Path, Path>& best_pair) {
+  constexpr std::size_t kMaxPreemptionBranches = 64;
+  const EdgeFilter filter(view, query);
+  const auto list_preempting_edges = [&](const std::pair<Path, Path>& pair) {
+    std::vector<EdgeIndex> edges;
+    for (const Path* path : {&pair.first, &pair.second}) {
+      std::ranges::copy_if(path->edges, std::back_inserter(edges),
+                           [&](EdgeIndex edge) { return filter.assess_edge(edge).needs_preemption; });
+    }
+    return edges;
+  };
+  std::vector<std::set<EdgeIndex>> branches;
+  const auto add_branches = [&](const std::set<EdgeIndex>& parent, std::span<const EdgeIndex> edges) {
+    for (const EdgeIndex edge : edges) {
+      std::set<EdgeIndex> branch = parent;
+      branch.insert(edge);
+      if (branches.size() < kMaxPreemptionBranches && std::ranges::count(branches, branch) == 0) {
+        branches.push_back(std::move(branch));
+      }
+    }
+  };
+  std::vector<EdgeIndex> best_edges = list_preempting_edges(best_pair);
+  add_branches({}, best_edges);
+  const std::uint64_t effort_limit = finder.get_effort() + kMaxSearchEffort;
+  // The caller has found no pair without preemption.
+  for (std::size_t index = 0;
+       index < branches.size() && best_edges.size() > 1 && finder.get_effort() < effort_limit; ++index) {
+    const std::set<EdgeIndex> branch = branches[index];
+    std::vector<EdgeIndex> excluded_edges(branch.begin(), branch.end());
+    std::ranges::copy(query.excluded_edges, std::back_inserter(excluded_edges));
+    PathQuery restricted = query;
+    restricted.excluded_edges = excluded_edges;
+    if (auto pair = search_pair(finder, view, restricted)) {
+      std::vector<EdgeIndex> edges = list_preempting_edges(*pair);
+      add_branches(branch, edges);
+      if (edges.size() < best_edges.size()) {
+        best_pair = std::move(*pair);
+        best_edges = std::move(edges);
+      }
+    }
+  }
+}
+
 std::string describe_risk(const Graph& graph, const Risks& risk, const Path& path,
                           const SrlgNamer& get_srlg_name) {
   if (!risk.routers.empty()) {
@@ -120,6 +168,9 @@ std::optional<ProtectedPair> find_protected_pair(PathFinder& finder, const Bandw
     PathQuery undrained = query;
     undrained.allows_drained = undrained.allows_credited_drained = false;
     pair = search_pair(finder, view, undrained).value_or(*pair);
+  }
+  if (query.level == AdmissionLevel::kPreempt) {
+    reduce_preemption(finder, view, query, *pair);
   }
   return make_protected_pair(std::move(pair->first), std::move(pair->second));
 }

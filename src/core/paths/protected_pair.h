@@ -21,8 +21,9 @@ ProtectedPair make_protected_pair(Path first, Path second);
 std::optional<Path> find_disjoint_path(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
                                        std::span<const EdgeIndex> other);
 
-// Returns two paths for `query`: its best path and a second one if that exists, and otherwise any pair. The
-// result is exact unless the finder's truncation count rises.
+// Returns two paths for `query`: its best path and a second one if that exists, and otherwise any pair. If
+// that preempts on several edges, a bounded search looks for one that preempts on fewer. The result is exact
+// unless the finder's truncation count rises.
 std::optional<ProtectedPair> find_protected_pair(PathFinder& finder, const BandwidthView& view,
                                                  const PathQuery& query);
 

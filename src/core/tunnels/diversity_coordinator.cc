@@ -25,6 +25,7 @@ void DiversityCoordinator::wake_partners(Tunnel& tunnel) {
   tunnel.partner_cache.has_waiting_partner_ = false;
   for (Tunnel* partner : table_.find_partners(tunnel.id)) {
     queue_.count_improvement();
+    reviews_.has_partner_change |= partner->lacks_standby();
     partner->partner_cache.risks_.reset();
     for (Setup* setup : {partner->reroute.get(), partner->change.get()}) {
       if (setup != nullptr &&

@@ -2,14 +2,16 @@
 #pragma once
 
 #include "core/tunnels/link_up_hold_down.h"
+#include "core/tunnels/review_queue.h"
 #include "core/tunnels/setup_queue.h"
 
 namespace pomona {
 
 class DiversityCoordinator : HeadEndPart {
  public:
-  DiversityCoordinator(const HeadEndPart& part, SetupQueue& queue, LinkUpHoldDown& hold_down)
-      : HeadEndPart(part), queue_(queue), hold_down_(hold_down) {}
+  DiversityCoordinator(const HeadEndPart& part, SetupQueue& queue, ReviewQueue& reviews,
+                       LinkUpHoldDown& hold_down)
+      : HeadEndPart(part), queue_(queue), reviews_(reviews), hold_down_(hold_down) {}
 
   // Returns the links and SRLGs that the partners of the saved `tunnel` deny to it.
   [[nodiscard]] const Risks& get_partner_risks(Tunnel& tunnel);
@@ -44,6 +46,7 @@ class DiversityCoordinator : HeadEndPart {
   [[nodiscard]] bool is_in_effect(const Displacement& displacement) const;
 
   SetupQueue& queue_;
+  ReviewQueue& reviews_;
   LinkUpHoldDown& hold_down_;
 };
 

@@ -64,8 +64,9 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& t
       part_(context, settings, ted, table_, diameter_),
       groups_(context, ted),
       queue_(part_),
-      hold_down_(part_),
-      diversity_(part_, queue_, hold_down_),
+      link_claims_(part_, signaling.get_hops()),
+      hold_down_(part_, link_claims_),
+      diversity_(part_, queue_, reviews_, hold_down_),
       selector_(part_, diversity_,
                 std::bind_front(find_srlg_name, std::cref(ted.get_graph()), std::move(get_topology_record))),
       signaler_(part_, signaling, queue_, diversity_, boot_id),
@@ -74,6 +75,7 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& t
       lifecycle_(part_, signaling, queue_, diversity_, engine_, path_hints_, reviews_),
       loader_(part_, log, queue_, lifecycle_, path_hints_),
       moves_(part_, signaling, selector_, queue_, reviews_, hold_down_, lifecycle_),
+      recovery_(part_, link_claims_, queue_, reviews_, lifecycle_),
       requests_(part_, log, groups_, queue_, lifecycle_, path_hints_),
       previewer_(part_, groups_, selector_),
       tracer_(part_, signaling) {}
@@ -147,6 +149,7 @@ void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
   // A router that starts counts as drained until it has a copy of its request log.
   if (!changes.gained_edges.empty() || changes.has_cleared_drain) {
     hold_down_.handle_links_returned();
+    recovery_.start_recovery();
     queue_.handle_topology_changed();
   } else if (changes.has_attribute_change) {
     queue_.handle_topology_changed();
@@ -178,11 +181,15 @@ void HeadEnd::run_due_work() {
   lifecycle_.take_down_lost_tunnels();
   context_.budget.switch_class(work_class);
   groups_.run_due_work();
-  loader_.run_due_steps();
+  if (loader_.has_due_step()) {
+    loader_.run_due_steps();
+    recovery_.start_recovery();
+  }
   // Restorations start by priority, so the searches wait until all lost tunnels have theirs.
   if (!loader_.has_due_step() && !lifecycle_.has_lost_tunnels() &&
       ted_.get_loading_end_time() <= context_.now.monotonic) {
     context_.budget.switch_class(WorkClass::kMove);
+    recovery_.run_due_work();
     moves_.run_due_work();
     context_.budget.switch_class(work_class);
     run_setup_steps();
@@ -221,8 +228,8 @@ TimePoint HeadEnd::get_next_deadline() const {
       ted_.get_ledger_queries().has_queued_queries()) {
     return context_.now.monotonic;
   }
-  const TimePoint search_time =
-      std::min({previewer_.get_next_deadline(), queue_.get_next_deadline(), moves_.get_next_deadline()});
+  const TimePoint search_time = std::min({previewer_.get_next_deadline(), queue_.get_next_deadline(),
+                                          moves_.get_next_deadline(), recovery_.get_next_deadline()});
   return std::min({std::max(search_time, ted_.get_loading_end_time()), tracer_.get_next_deadline(),
                    repair_deadlines_.empty() ? kNever : repair_deadlines_.begin()->first,
                    requests_.get_next_deadline(), path_hints_.get_next_deadline(),

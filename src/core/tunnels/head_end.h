@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/tunnels/move_scheduler.h"
+#include "core/tunnels/path_recovery.h"
 #include "core/tunnels/request_handler.h"
 #include "core/tunnels/saved_tunnel_loader.h"
 #include "core/tunnels/tunnel_previewer.h"
@@ -23,7 +24,10 @@ class HeadEnd {
 
   // Takes on the tunnels of the request log, and drops all others. Called with the own disk's entries if
   // catch-up is slow, and again when it has finished.
-  void load_saved_tunnels() { loader_.start_loading(); }
+  void load_saved_tunnels() {
+    loader_.start_loading();
+    recovery_.start_recovery();
+  }
   [[nodiscard]] bool is_loading() const { return loader_.is_loading(); }
 
   // These require that the request log is ready, and that its tunnels are loaded.
@@ -103,6 +107,7 @@ class HeadEnd {
   GroupCatalog groups_;
   SetupQueue queue_;
   ReviewQueue reviews_;
+  LinkClaims link_claims_;
   LinkUpHoldDown hold_down_;
   DiversityCoordinator diversity_;
   PathSelector selector_;
@@ -112,6 +117,7 @@ class HeadEnd {
   TunnelLifecycle lifecycle_;
   SavedTunnelLoader loader_;
   MoveScheduler moves_;
+  PathRecovery recovery_;
   RequestHandler requests_;
   TunnelPreviewer previewer_;
   TunnelTracer tracer_;

@@ -36,20 +36,32 @@ void LinkUpHoldDown::set_claim(Setup& setup, TimePoint time) {
   claimed_mbps_[spec.priority] += time == kNever ? 0 : spec.bandwidth_mbps;
 }
 
-// A request does not wait for a lower priority, which it would then preempt. A drain move does not wait.
+TimePoint LinkUpHoldDown::get_standby_search_time(TimePoint time) const {
+  return std::max(time, compute_end_time(time, last_return_time_) + kMoveOrderInterval);
+}
+
+// A request does not wait for a lower priority, which it would then preempt, and neither does a new standby.
+// A mandatory move does not wait.
 bool LinkUpHoldDown::must_yield(const Setup& setup, std::span<const EdgeIndex> path) const {
+  const Tunnel& tunnel = *setup.tunnel;
+  const bool is_new = setup.is_request() || (setup.moves_standby && tunnel.find_standby() == nullptr);
+  if ((!is_new && !setup.is_optional()) || setup.displacement_time != kNever ||
+      get_now() >= (setup.is_request() ? setup.arrival_time : setup.started) + kMaxHoldDown) {
+    return false;
+  }
   const TunnelSpec& spec = setup.demand->spec;
-  const TimePoint start = setup.is_request() ? setup.arrival_time : setup.started;
-  const auto claims = std::span(claimed_mbps_).first(setup.is_request() ? spec.priority + 1 : kPriorityCount);
+  const Priority lowest_priority = is_new ? spec.priority : kStandbyClaimPriority;
+  const auto claims = std::span(claimed_mbps_).first(std::min(lowest_priority, kLowestPriority) + 1);
   const Mbps claimed_mbps = std::reduce(claims.begin(), claims.end());
-  const auto consumes_claimed_bandwidth = [&, &active = setup.tunnel->active](EdgeIndex edge) {
-    const bool is_own = active && std::ranges::count(active->edges, edge) > 0;
-    const Mbps growth_mbps = spec.bandwidth_mbps - (is_own ? active->demand->spec.bandwidth_mbps : 0);
-    return growth_mbps > 0 && ted_.get_bandwidth().get_free_mbps(edge) - growth_mbps < claimed_mbps;
-  };
-  return (setup.is_request() || setup.is_optional()) && setup.displacement_time == kNever &&
-         claimed_mbps > 0 && get_now() < start + kMaxHoldDown &&
-         std::ranges::any_of(path, consumes_claimed_bandwidth);
+  return std::ranges::any_of(path, [&](EdgeIndex edge) {
+    const Lsp* own = tunnel.find_lsp_on(ted_.get_graph().get_details(edge).link);
+    const bool is_own = own != nullptr && std::ranges::count(own->edges, edge) > 0;
+    const Mbps growth_mbps = spec.bandwidth_mbps - (is_own ? own->demand->spec.bandwidth_mbps : 0);
+    const LinkClaim* claim = link_claims_.find_claim(edge);
+    return growth_mbps > 0 &&
+           ((claim != nullptr && claim->priority <= lowest_priority) ||
+            (claimed_mbps > 0 && ted_.get_bandwidth().get_free_mbps(edge) - growth_mbps < claimed_mbps));
+  });
 }
 
 void LinkUpHoldDown::hold_moves(TimePoint since) {

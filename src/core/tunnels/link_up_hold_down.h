@@ -1,11 +1,11 @@
-// Orders the claims on links that return: the last paths of down tunnels, their searches, drain moves, and
-// then reoptimizations.
+// Orders the claims on links that return: the last paths of down tunnels, their searches, drain moves and
+// new standby paths, and then reoptimizations.
 //
 // The links of a conduit, and routers that start together, return one by one. A search in between would take
 // bandwidth from last paths that are about to return, also from those of other head-ends.
 #pragma once
 
-#include "core/tunnels/head_end_part.h"
+#include "core/tunnels/link_claims.h"
 
 namespace pomona {
 
@@ -14,7 +14,8 @@ inline constexpr Duration kTopologySettlingTime = std::chrono::seconds(4);
 
 class LinkUpHoldDown : HeadEndPart {
  public:
-  explicit LinkUpHoldDown(const HeadEndPart& part) : HeadEndPart(part) {}
+  LinkUpHoldDown(const HeadEndPart& part, LinkClaims& link_claims)
+      : HeadEndPart(part), link_claims_(link_claims) {}
 
   void handle_links_returned() { last_return_time_ = get_now(); }
   [[nodiscard]] bool are_links_returning() const {
@@ -23,6 +24,8 @@ class LinkUpHoldDown : HeadEndPart {
   // Returns until when `setup` may try only its last path, if it is held. The first searches after a cut
   // never are.
   [[nodiscard]] std::optional<TimePoint> hold_search(Setup& setup);
+  // Returns from when a standby that is due at `time` may search. The held restorations go first.
+  [[nodiscard]] TimePoint get_standby_search_time(TimePoint time) const;
   // From `time` on, or never, other setups leave enough free bandwidth for `setup`.
   void set_claim(Setup& setup, TimePoint time);
   // Whether `setup` must wait, because `path` may take bandwidth that others have claimed.
@@ -35,6 +38,7 @@ class LinkUpHoldDown : HeadEndPart {
   [[nodiscard]] TimePoint get_move_time(SetupKind kind) const;
 
  private:
+  LinkClaims& link_claims_;
   TimePoint last_return_time_ = TimePoint::min();
   TimePoint end_time_;
   std::array<Mbps, kPriorityCount> claimed_mbps_{};  // By priority.

@@ -74,7 +74,7 @@ void MoveScheduler::finish_move(SetupResult result) {
     // The review that started the move in this slice still holds. Another would wait for the next slice, so
     // every retry of a tunnel that cannot leave its drain would show as pending work.
     if (!move.lsp && move.started == get_now() && tunnel.move_requests.empty() &&
-        tunnel.reoptimization_time > get_now()) {
+        tunnel.reoptimization_time > get_now() && standby_builder_.get_build_time(tunnel) == kNever) {
       return;
     }
   } else if (move.kind == SetupKind::kCongestionMove && move.lsp) {

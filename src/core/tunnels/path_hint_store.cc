@@ -26,14 +26,52 @@ wire::SavedPath read_saved_path(const RequestLog& log, std::string_view name) {
 
 }  // namespace
 
-std::string PathHintStore::encode_path_hint(const Route& route, const Route& standby_route) const {
+wire::SavedPath PathHintStore::make_path_hint(const Route& route) const {
   wire::SavedPath saved;
   encode_ids(route, *saved.mutable_links());
-  encode_ids(standby_route, *saved.mutable_standby_links());
   for (std::string& name : ted_.find_route_names(route)) {
     saved.add_link_names(std::move(name));
   }
-  return saved.SerializeAsString();
+  return saved;
+}
+
+// A tunnel that is down keeps only its earlier paths. After a restart, it must not take the bandwidth of a
+// tunnel that was up.
+std::optional<std::string> PathHintStore::encode_paths(const Tunnel& tunnel) const {
+  wire::SavedPath saved;
+  if (tunnel.active) {
+    saved = make_path_hint(tunnel.active->route);
+  }
+  if (const Lsp* standby = tunnel.find_standby(); tunnel.active && tunnel.standby) {
+    encode_ids(standby != nullptr ? standby->route : tunnel.standby->suggested_route,
+               *saved.mutable_standby_links());
+  }
+  const EarlierPaths& earlier = tunnel.earlier_paths;
+  if (!std::ranges::all_of(earlier.routes, [&](const Route& route) { return tunnel.holds_route(route); })) {
+    for (const Route& route : earlier.routes) {
+      encode_ids(route, *saved.add_earlier_routes()->mutable_links());
+    }
+    const UnixTime change_time = context_.now.wall - (get_now() - earlier.change_time);
+    saved.set_change_time_unix_s(
+        std::chrono::ceil<std::chrono::seconds>(change_time.time_since_epoch()).count());
+  }
+  return saved.ByteSizeLong() == 0 ? std::nullopt : std::optional(saved.SerializeAsString());
+}
+
+EarlierPaths PathHintStore::load_earlier_paths(const std::string& name) const {
+  const wire::SavedPath saved = read_saved_path(log_, name);
+  const auto settled_time =
+      std::chrono::floor<std::chrono::seconds>((context_.now.wall - kPathSettlingTime).time_since_epoch());
+  EarlierPaths paths{.change_time = get_now()};
+  if (saved.links().empty() || saved.change_time_unix_s() > settled_time.count()) {
+    for (const wire::SavedPath::Route& route : saved.earlier_routes()) {
+      paths.routes.push_back(decode_ids<Route>(route.links()));
+    }
+  } else {
+    paths.routes = {decode_ids<Route>(saved.links()), decode_ids<Route>(saved.standby_links())};
+  }
+  std::erase(paths.routes, Route());
+  return paths;
 }
 
 LastPath PathHintStore::load_hint(const std::string& name) const {
@@ -58,7 +96,8 @@ void PathHintStore::remove_hint(const std::string& name) {
 
 void PathHintStore::append_hint(const std::string& name, const Route& route, Duration max_write_delay) {
   if (load_hint(name).route != route) {
-    log_.append(make_path_key(name), route.empty() ? std::nullopt : std::optional(encode_path_hint(route)),
+    log_.append(make_path_key(name),
+                route.empty() ? std::nullopt : std::optional(make_path_hint(route).SerializeAsString()),
                 max_write_delay);
   }
 }
@@ -79,15 +118,8 @@ void PathHintStore::run_due_work() {
     if (tunnel == nullptr || !tunnel->saved) {
       continue;
     }
-    if (tunnel->active) {
-      const Lsp* standby = tunnel->find_standby();
-      log_.save_hint(
-          make_path_key(tunnel->name),
-          encode_path_hint(tunnel->active->route, standby != nullptr ? standby->route
-                                                  : tunnel->standby  ? tunnel->standby->suggested_route
-                                                                     : Route()));
-    } else if (tunnel->state.get_down_reason().code != ReasonCode::kUnreachable) {
-      remove_hint(tunnel->name);  // After a restart it must not take the bandwidth of a tunnel that was up.
+    if (tunnel->active || tunnel->state.get_down_reason().code != ReasonCode::kUnreachable) {
+      log_.save_hint(make_path_key(tunnel->name), encode_paths(*tunnel));
     }
   }
 }

@@ -9,6 +9,10 @@
 
 namespace pomona {
 
+namespace wire {
+class SavedPath;
+}
+
 class PathHintStore : HeadEndPart {
  public:
   PathHintStore(const HeadEndPart& part, RequestLog& log) : HeadEndPart(part), log_(log) {}
@@ -16,6 +20,8 @@ class PathHintStore : HeadEndPart {
   // Returns an empty route if the tunnel has no hint.
   [[nodiscard]] LastPath load_hint(const std::string& name) const;
   [[nodiscard]] Route load_standby_hint(const std::string& name) const;
+  // For a tunnel that has had no path since the start.
+  [[nodiscard]] EarlierPaths load_earlier_paths(const std::string& name) const;
   // Removes the log's entry `key` if it is a hint that has outlived its tunnel.
   void remove_if_orphan(const std::string& key);
   void remove_hint(const std::string& name);
@@ -29,7 +35,9 @@ class PathHintStore : HeadEndPart {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
-  [[nodiscard]] std::string encode_path_hint(const Route& route, const Route& standby_route = {}) const;
+  [[nodiscard]] wire::SavedPath make_path_hint(const Route& route) const;
+  // Returns nothing if `tunnel` has no path to save.
+  [[nodiscard]] std::optional<std::string> encode_paths(const Tunnel& tunnel) const;
 
   RequestLog& log_;
   absl::btree_set<TunnelId> unsaved_;

@@ -6,7 +6,7 @@ namespace {
 using std::chrono::milliseconds;
 
 // A pass waits for further triggers, and longer for the last paths over links that return. It then visits
-// every tunnel within kPassStepCount steps. Its moves start within the 3 s after a trigger that P4 allows.
+// every tunnel within kPassStepCount steps, which is within the 3 s after a trigger that P4 allows.
 constexpr Duration kMaxReoptimizationDelay = milliseconds(2900);
 constexpr Duration kPassDelay = milliseconds(400);
 constexpr Duration kPassJitter = milliseconds(300);
@@ -23,11 +23,31 @@ constexpr Duration kMaxCleanupOutage = milliseconds(1000);
 constexpr Duration kCleanupJitter = milliseconds(900);
 constexpr std::size_t kCleanupStepCount = 12;
 constexpr std::uint32_t kMinCleanupGainPercent = 5;
+// A pass that a sustained overload has suspended resumes this long after the overload's last late slice.
+constexpr Duration kOverloadRetryDelay = std::chrono::seconds(20);
 // Above this congestion_move_penalty, a tunnel does not return to a shorter path.
 constexpr double kMaxReoptimizationPenalty = 2.5;
 constexpr Duration kMinPenaltyRetryInterval = DecayingPenalty::kHalfLife / 5;
 
+bool is_unfinished(const Tunnel& tunnel) {
+  return tunnel.is_up() && (tunnel.reoptimization_time != kNever ||
+                            (tunnel.reroute && tunnel.reroute->kind == SetupKind::kReoptimization));
+}
+
 }  // namespace
+
+void Reoptimizer::fill_status(StatusView& status) const {
+  const std::uint64_t started_count = scheduled_visit_count_ - unvisited_count_;
+  std::uint64_t finished_count = started_count;
+  for (const auto& [id, tunnel] : table_.get_all()) {
+    if (tunnel->reoptimization_visit > 0 && is_unfinished(*tunnel)) {
+      finished_count = std::min(finished_count, tunnel->reoptimization_visit - 1);
+    }
+  }
+  status.counters["reoptimizations_scheduled"] = scheduled_visit_count_;
+  status.counters["reoptimizations_started"] = started_count;
+  status.counters["reoptimizations_finished"] = finished_count;
+}
 
 void Reoptimizer::handle_graph_changes(const GraphChanges& changes) {
   if (changes.has_external_trigger()) {
@@ -71,6 +91,13 @@ void Reoptimizer::run_due_work() {
   if (penalty_retry_time_ <= get_now()) {
     penalty_retry_time_ = kNever;
     extend_pass(/*is_cancellable=*/false, /*is_penalty_end=*/true);
+  }
+  if (overload_retry_time_ <= get_now()) {
+    const bool is_overloaded = context_.overload.is_sustained_after(get_now() - kOverloadRetryDelay);
+    overload_retry_time_ = is_overloaded ? get_now() + kOverloadRetryDelay : kNever;
+    if (!is_overloaded) {
+      extend_pass(/*is_cancellable=*/true, /*is_penalty_end=*/true);
+    }
   }
   if (is_in_pass() && next_step_time_ <= get_now()) {
     continue_pass();
@@ -135,6 +162,7 @@ void Reoptimizer::continue_pass() {
     if (is_pass_cancellable_ &&
         context_.overload.is_sustained_after(last_trigger_time_ + kMaxReoptimizationDelay)) {
       unvisited_count_ = 0;
+      overload_retry_time_ = get_now() + kOverloadRetryDelay;
     }
     next_step_time_ = *time;
     return;
@@ -160,6 +188,9 @@ void Reoptimizer::continue_pass() {
     }
     if (tunnel.creation_time <= last_trigger_time_ && selector_.may_have_shorter_path(tunnel)) {
       ++review_count;
+      if (!is_unfinished(tunnel)) {
+        tunnel.reoptimization_visit = scheduled_visit_count_ - unvisited_count_;
+      }
       tunnel.reoptimization_gain_percent = kMinGainPercent;
       schedule_review(tunnel);
     }
@@ -170,16 +201,13 @@ void Reoptimizer::continue_pass() {
 
 void Reoptimizer::start_move(Tunnel& tunnel) {
   const TimePoint now = get_now();
-  // A router that runs late also visits its tunnels late.
-  const TimePoint deadline = std::max(last_trigger_time_ + kMaxReoptimizationDelay,
-                                      std::exchange(tunnel.reoptimization_time, kNever) + kPassDelay);
+  tunnel.reoptimization_time = kNever;
   if (const TimePoint time = tunnel.congestion_move_penalty.get_decay_time(kMaxReoptimizationPenalty);
       time > now) {
     penalty_retry_time_ = std::min(penalty_retry_time_, std::max(time, now + kMinPenaltyRetryInterval));
     return;
   }
-  if (deadline < now || !tunnel.is_up() ||
-      !selector_.has_shorter_path(tunnel, tunnel.reoptimization_gain_percent)) {
+  if (!tunnel.is_up() || !selector_.has_shorter_path(tunnel, tunnel.reoptimization_gain_percent)) {
     return;
   }
   // The TED may still count what was released before the pass, such as the tunnel's own former path.
@@ -189,7 +217,7 @@ void Reoptimizer::start_move(Tunnel& tunnel) {
     tunnel.reoptimization_time = time;
     reviews_.deferred.emplace(time, tunnel.id);
   }
-  setups_.add_setup(tunnel, {.kind = SetupKind::kReoptimization, .deadline = deadline});
+  setups_.add_setup(tunnel, {.kind = SetupKind::kReoptimization});
 }
 
 }  // namespace pomona

@@ -23,15 +23,13 @@ class Reoptimizer : HeadEndPart {
   void start_move(Tunnel& tunnel);
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return std::min({is_in_pass() ? next_step_time_ : kNever, penalty_retry_time_, get_cleanup_time()});
+    return std::min({is_in_pass() ? next_step_time_ : kNever, penalty_retry_time_, overload_retry_time_,
+                     get_cleanup_time()});
   }
   // A pass that only the end of a penalty has started belongs to the wait for that timer, which can end at
   // any time in a quiet network. It counts once it is overdue. The moves that it starts always count.
   [[nodiscard]] bool has_pending_work() const;
-  void fill_status(StatusView& status) const {
-    status.counters["reoptimizations_scheduled"] = scheduled_visit_count_;
-    status.counters["reoptimizations_started"] = scheduled_visit_count_ - unvisited_count_;
-  }
+  void fill_status(StatusView& status) const;
 
  private:
   [[nodiscard]] bool is_in_pass() const { return unvisited_count_ > 0; }
@@ -60,7 +58,8 @@ class Reoptimizer : HeadEndPart {
   TimePoint first_trigger_time_;  // Of the pass.
   TimePoint last_trigger_time_;
   TimePoint next_step_time_;
-  TimePoint penalty_retry_time_ = kNever;  // The next pass for the tunnels that a penalty held back.
+  TimePoint penalty_retry_time_ = kNever;   // The next pass for the tunnels that a penalty held back.
+  TimePoint overload_retry_time_ = kNever;  // For a pass that a sustained overload has cancelled.
   std::deque<std::pair<TimePoint, TunnelId>> restored_tunnels_;  // Each with the time of its restoration.
   TimePoint cleanup_time_;
   std::size_t cleanup_step_size_ = 0;

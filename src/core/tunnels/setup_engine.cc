@@ -24,7 +24,7 @@ constexpr Duration kMaxBackoff = milliseconds(200);
 bool has_expired(const Setup& setup, TimePoint now) {
   const MoveExpiry expiry = setup.get_policy().expiry;
   return expiry != MoveExpiry::kNoExpiry && now > setup.deadline &&
-         (expiry == MoveExpiry::kAtOnce || (expiry == MoveExpiry::kAfterTimeout && setup.has_timed_out) ||
+         ((expiry == MoveExpiry::kAfterTimeout && setup.has_timed_out) ||
           setup.round.failure_count > kMaxImmediateRetries);
 }
 

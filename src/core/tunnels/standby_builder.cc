@@ -44,15 +44,24 @@ void StandbyBuilder::review_standby(Tunnel& tunnel) {
   }
 }
 
+TimePoint StandbyBuilder::get_build_time(const Tunnel& tunnel) const {
+  if (!tunnel.lacks_standby() || !tunnel.is_up()) {
+    return kNever;
+  }
+  // A retry has already waited for the hold-down.
+  const TimePoint time = std::get<standby_state::Missing>(tunnel.standby->state).build_time;
+  return time == kNever || time == TimePoint::min() ? time : hold_down_.get_standby_search_time(time);
+}
+
 bool StandbyBuilder::start_due_build(Tunnel& tunnel) {
   if (!tunnel.is_protected() || !tunnel.is_up()) {
     return false;
   }
   Standby& standby = *tunnel.standby;
   const auto* missing = std::get_if<standby_state::Missing>(&standby.state);
-  if (missing != nullptr && get_now() < missing->build_time) {
-    if (missing->build_time != kNever) {
-      reviews_.deferred.emplace(missing->build_time, tunnel.id);
+  if (const TimePoint time = get_build_time(tunnel); missing != nullptr && get_now() < time) {
+    if (time != kNever) {
+      reviews_.deferred.emplace(time, tunnel.id);
     }
     return false;
   }
@@ -89,6 +98,7 @@ void StandbyBuilder::run_due_work() {
     return;
   }
   retry_time_ = kNever;
+  reviews_.has_partner_change = false;
   last_retry_time_ = get_now();
   for (const TunnelId id : std::exchange(awaiting_bandwidth_, {})) {
     const Tunnel* tunnel = table_.find(id);
@@ -104,7 +114,10 @@ void StandbyBuilder::run_due_work() {
 
 // The tunnels that are down have the first claim on links that return.
 TimePoint StandbyBuilder::get_next_deadline() const {
-  return std::max(retry_time_, hold_down_.get_move_time(SetupKind::kDrainMove));
+  return std::max(reviews_.has_partner_change
+                      ? std::min(retry_time_, last_retry_time_ + kMinBuildRetryInterval)
+                      : retry_time_,
+                  hold_down_.get_move_time(SetupKind::kDrainMove));
 }
 
 }  // namespace pomona

@@ -22,6 +22,8 @@ class StandbyBuilder : HeadEndPart {
   // Releases the standby of `tunnel` if it breaks a constraint, or its expired evidence stalls for a hold
   // time.
   void review_standby(Tunnel& tunnel);
+  // When `tunnel` builds the standby that it lacks, or kNever.
+  [[nodiscard]] TimePoint get_build_time(const Tunnel& tunnel) const;
   // For an idle `tunnel`. Returns whether a build has started.
   bool start_due_build(Tunnel& tunnel);
   void handle_build_failed(const Setup& build);

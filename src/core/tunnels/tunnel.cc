@@ -75,6 +75,21 @@ Standby& Tunnel::get_or_add_standby() {
   return *standby;
 }
 
+void Tunnel::record_path_change(TimePoint now) {
+  if (active && (earlier_paths.routes.empty() || earlier_paths.change_time + kPathSettlingTime <= now)) {
+    earlier_paths.routes = {active->route};
+    if (const Lsp* lsp = find_standby()) {
+      earlier_paths.routes.push_back(lsp->route);
+    }
+  }
+  earlier_paths.change_time = now;
+}
+
+bool Tunnel::holds_route(const Route& route) const {
+  const Lsp* lsp = find_standby();
+  return (active && active->route == route) || (lsp != nullptr && lsp->route == route);
+}
+
 std::optional<Reason> Tunnel::make_standby_reason() const {
   if (!is_protected() || !is_up() || find_ready_standby() != nullptr) {
     return std::nullopt;

@@ -41,6 +41,15 @@ class ReleasedBandwidth {
   TimePoint expiry_;
 };
 
+// A tunnel's path changes are one series until it has kept its paths for this long.
+inline constexpr Duration kPathSettlingTime = std::chrono::seconds(30);
+
+// The paths that a tunnel had before its last series of path changes. Those of all tunnels fitted together.
+struct EarlierPaths {
+  std::vector<Route> routes;  // The active one first. Empty if nothing has changed since the last request.
+  TimePoint change_time;      // Of the last change.
+};
+
 // What DiversityCoordinator keeps of a tunnel.
 class PartnerCache {
   friend class DiversityCoordinator;
@@ -65,12 +74,14 @@ struct Tunnel {
   std::unique_ptr<Setup> change;     // A client's request.
   std::unique_ptr<Standby> standby;  // Null unless the tunnel is protected, or a request has asked for that.
   ReleasedBandwidth released;
+  EarlierPaths earlier_paths;
   std::vector<MoveRequest> move_requests;
   // Of its last two moves away from congestion, oldest first.
   std::array<TimePoint, 2> congestion_move_times{TimePoint::min(), TimePoint::min()};
   DecayingPenalty congestion_move_penalty;
   TimePoint reoptimization_time = kNever;         // From then on it is due to look for a shorter path.
   std::uint32_t reoptimization_gain_percent = 0;  // By which that path must be shorter.
+  std::uint64_t reoptimization_visit = 0;         // The number of the visit of a pass that has made it due.
   TimePoint earliest_drain_move = TimePoint::min();
   TimePoint latest_drain_move = kNever;  // When its waiting move starts. No later drain postpones it.
   PartnerCache partner_cache;
@@ -96,6 +107,11 @@ struct Tunnel {
                                                                                               : nullptr;
   }
   Standby& get_or_add_standby();
+  // Call this before the active or the standby LSP appears, ends or changes its path.
+  void record_path_change(TimePoint now);
+  // Whether the active or the standby LSP has `route`.
+  [[nodiscard]] bool holds_route(const Route& route) const;
+  [[nodiscard]] bool lacks_standby() const { return is_protected() && find_standby() == nullptr; }
   // Why a protected tunnel that is up has no ready standby.
   [[nodiscard]] std::optional<Reason> make_standby_reason() const;
   // Returns the active or the standby LSP if it uses `link`, or else nullptr.

@@ -66,6 +66,7 @@ void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec
     return;
   }
   tunnel.saved = make_demand(table_.get_own_id(), std::move(spec));
+  tunnel.earlier_paths = path_hints_.load_earlier_paths(name);
   take_down(tunnel,
             {ChangeCause::kStart,
              {ReasonCode::kStarting, "the head-end has started and has not signaled the tunnel yet"}},
@@ -122,6 +123,7 @@ void TunnelLifecycle::remove_tunnel(TunnelId id) {
     apply_transition(tunnel, Unsaved{}, ChangeCause::kRequest);
     path_hints_.remove_hint(tunnel.name);
   }
+  reviews_.lost.erase(id);
   table_.erase(id);
 }
 
@@ -216,6 +218,11 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, LspLoss loss, LastPath last_path
     goal.route_source = RouteSource::kPlan;
   }
   engine_.cancel_setup(tunnel.reroute.get());
+  tunnel.record_path_change(get_now());
+  if (loss.cause == ChangeCause::kRequest) {
+    tunnel.earlier_paths = {};
+  }
+  reviews_.lost[tunnel.id] = kNever;
   release_active(tunnel, loss.cause);
   release_standby(tunnel);
   if (has_no_capacity) {
@@ -270,6 +277,10 @@ void TunnelLifecycle::replace_active(Tunnel& tunnel, Lsp lsp, ChangeCause cause,
     tunnel.path_changed = context_.now.wall;
   }
   engine_.cancel_setup(tunnel.reroute.get());
+  tunnel.record_path_change(get_now());
+  if (cause == ChangeCause::kRequest) {
+    tunnel.earlier_paths = {};
+  }
   release_active(tunnel, cause);
   tunnel.active = std::move(lsp);
   if (tunnel.standby || tunnel.is_protected()) {
@@ -281,6 +292,7 @@ void TunnelLifecycle::replace_active(Tunnel& tunnel, Lsp lsp, ChangeCause cause,
 
 void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, RepairedMessage repaired) {
   record_loss(tunnel, {.evidence_time = repaired.evidence_time});
+  tunnel.record_path_change(get_now());
   tunnel.active->edges = std::move(edges);
   tunnel.active->route = std::move(repaired.route);
   tunnel.active->delay_digest = ted_.compute_delay_digest(tunnel.active->edges);

@@ -51,6 +51,7 @@ void TunnelLifecycle::release_standby(Tunnel& tunnel, standby_state::Missing sta
   }
   tunnel.standby->state = std::move(state);
   if (had_lsp) {
+    reviews_.lost[tunnel.id] = kNever;
     diversity_.wake_partners(tunnel);
   }
 }
@@ -92,6 +93,7 @@ void TunnelLifecycle::activate_standby(Tunnel& tunnel, Lsp lsp, const SetupTrace
   const PathCost cost = ted_.measure_path(lsp.edges);
   std::string message = fmt::format("standby path over {} links, metric {}, delay {} us", lsp.edges.size(),
                                     cost.metric, cost.delay.count());
+  tunnel.record_path_change(get_now());
   update_standby(tunnel, std::move(lsp), ChangeCause::kStandby);
   path_hints_.schedule_save(tunnel.id, /*follows_outage=*/false);
   report_standby_change(tunnel, tunnel.find_standby() != nullptr ? std::move(message) : "no standby path",
@@ -100,6 +102,7 @@ void TunnelLifecycle::activate_standby(Tunnel& tunnel, Lsp lsp, const SetupTrace
 
 void TunnelLifecycle::handle_standby_lost(Tunnel& tunnel, Reason reason) {
   std::string message = "standby path lost: " + reason.message;
+  tunnel.record_path_change(get_now());
   release_standby(tunnel, {std::move(reason), get_now() + kRebuildDelay});
   report_standby_change(tunnel, std::move(message));
 }
@@ -142,6 +145,7 @@ void TunnelLifecycle::switch_after_loss(Tunnel& tunnel, LspLoss loss) {
   if (!is_preemption) {
     record_loss(tunnel, loss);
   }
+  tunnel.record_path_change(get_now());
   exchange_lsps(tunnel);
   const std::string prefix = fmt::format("switched to the standby path ({}): ", loss.reason.message);
   release_standby(tunnel, {std::move(loss.reason), get_now() + kRebuildDelay});

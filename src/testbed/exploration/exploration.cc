@@ -4,6 +4,7 @@
 #include "testbed/exploration/blocked_repairs.h"
 #include "testbed/exploration/fault_injector.h"
 #include "testbed/exploration/flooding_procedures.h"
+#include "testbed/exploration/protected_requests.h"
 #include "testbed/exploration/random_network.h"
 #include "testbed/exploration/reconfigurer.h"
 #include "testbed/exploration/replica_procedures.h"
@@ -175,6 +176,9 @@ std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trac
     network.attach_forwarders(delays);
   }
   Exploration(network, random, large_dimension).run_rounds(seed);
+  if (network.get_violations().empty() && has_protected_requests(seed)) {
+    return explore_protected_requests(seed, trace);
+  }
   return network.get_violations().empty() && has_blocked_repairs(seed)
              ? explore_blocked_repairs(seed, trace).violations
              : network.get_violations();

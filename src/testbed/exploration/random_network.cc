@@ -117,6 +117,28 @@ Topology generate_mesh(Random& random) {
   return topology;
 }
 
+Topology generate_small_mesh(Random& random) {
+  const LinkProfile profile{.max_delay = random.draw_element(std::array<Duration, 3>{500us, 5ms, 30ms}),
+                            .max_metric = random.draw_element(std::array{3U, 100U}),
+                            .min_capacity_mbps = kSmallCapacityMbps,
+                            .srlg_probability = random.draw_element(std::array{0.0, 0.05})};
+  Topology topology{.name = "small"};
+  const auto router_count = random.draw_integer<std::size_t>(5, 8);
+  for (std::size_t index = 0; index < router_count; ++index) {
+    topology.routers.push_back({.name = fmt::format("r{}", index)});
+  }
+  for (std::size_t first = 0; first < router_count; ++first) {
+    for (std::size_t second = first + 1; second < router_count; ++second) {
+      if (second == first + 1 || second - first == router_count - 1 || random.draw_chance(0.35)) {
+        add_link(topology, first, second, profile, random);
+        topology.links.back().capacity_mbps = kSmallCapacityMbps;
+        topology.links.back().reservable_mbps = kSmallCapacityMbps;
+      }
+    }
+  }
+  return topology;
+}
+
 RouterSettings generate_router_defaults(Random& random) {
   RouterSettings defaults;
   // Half of the seeds run the default policies, which matter most.

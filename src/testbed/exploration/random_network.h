@@ -26,6 +26,12 @@ Topology generate_topology(Random& random, LargeDimension large_dimension);
 // Returns a ring of 8 to 16 routers with short chords, in which paths are long and have many bypasses.
 Topology generate_mesh(Random& random);
 
+inline constexpr Mbps kSmallCapacityMbps = 1000;
+
+// Returns a ring of 5 to 8 routers with chords and no parallel links. Each link can reserve
+// kSmallCapacityMbps.
+Topology generate_small_mesh(Random& random);
+
 // Returns the timers and policies that all routers of the network share.
 RouterSettings generate_router_defaults(Random& random);
 

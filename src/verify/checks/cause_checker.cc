@@ -108,7 +108,8 @@ void CauseChecker::check_standby_loss(UnixTime time, const MirroredTunnel& tunne
   const auto is_explained = [=, this] {
     return may_lose_path(time, standby, ChangeCause::kLinkFailure) ||
            (!has_not_switched && (may_lose_path(time, standby, ChangeCause::kPreemption) ||
-                                  may_lose_path(time, standby, ChangeCause::kConstraintViolation)));
+                                  may_lose_path(time, standby, ChangeCause::kConstraintViolation) ||
+                                  may_block_down_tunnel(time, standby)));
   };
   require_cause({time, is_explained, [=, this, name = graph_.format_tunnel(tunnel.head_end, tunnel.name)] {
                    log_.add_violation(kLiveness,
@@ -207,6 +208,20 @@ bool CauseChecker::may_lose_path(UnixTime time, const MirroredTunnel& tunnel, Ch
                  tunnel.path, [&](DirectionIndex direction) { return may_have_failed(direction, time); }) ||
              exemptions_.may_lack_evidence(tunnel.path);
   }
+}
+
+// A standby gives way to a tunnel of no lower priority that is down, and for which one of its links is too
+// full.
+bool CauseChecker::may_block_down_tunnel(UnixTime time, const MirroredTunnel& standby) const {
+  return std::ranges::any_of(mirror_.get_tunnels(), [&](const auto& entry) {
+    const MirroredTunnel& other = entry.second;
+    const bool was_down = other.path.empty() || (other.cause == ChangeCause::kRestoration &&
+                                                 other.changed + kRerouteDeadline >= time);
+    return was_down && other.priority <= standby.priority &&
+           std::ranges::any_of(standby.path, [&](DirectionIndex direction) {
+             return !mirror_.has_had_capacity(direction, time - kRerouteDeadline, other.bandwidth_mbps);
+           });
+  });
 }
 
 // No event reports the path of an uncommitted write, but it lies within the write's reserved directions.

@@ -64,6 +64,7 @@ class CauseChecker {
   void require_cause(Suspicion suspicion);
   void check_standby_loss(UnixTime time, const MirroredTunnel& tunnel, const TunnelEvent& event);
   [[nodiscard]] bool may_lose_path(UnixTime time, const MirroredTunnel& tunnel, ChangeCause cause) const;
+  [[nodiscard]] bool may_block_down_tunnel(UnixTime time, const MirroredTunnel& standby) const;
   [[nodiscard]] bool may_lose_new_path(TunnelId tunnel, Priority priority) const;
   [[nodiscard]] std::set<DirectionIndex> list_write_directions(TunnelId tunnel) const;
   [[nodiscard]] bool has_met_impaired_link(const OpenCall& call) const;

@@ -314,6 +314,25 @@ std::optional<Path> find_standby_path(const NetworkGraph& graph, const Path& oth
                    });
 }
 
+std::vector<Path> list_simple_paths(const NetworkGraph& graph, RouterIndex head_end, RouterIndex tail_end,
+                                    DirectionFilter is_usable) {
+  std::vector<Path> paths;
+  std::vector<Path> prefixes(1);
+  for (std::size_t step = 0; step < kMaxPathListSteps && !prefixes.empty(); ++step) {
+    const Path prefix = std::move(prefixes.back());
+    prefixes.pop_back();
+    const auto get_start = [&](DirectionIndex direction) { return graph.get_direction(direction).from; };
+    for (const DirectionIndex direction :
+         graph.get_outgoing(prefix.empty() ? head_end : graph.get_direction(prefix.back()).to)) {
+      const RouterIndex next = graph.get_direction(direction).to;
+      if (is_usable(direction) && std::ranges::count(prefix, next, get_start) == 0) {
+        (next == tail_end ? paths : prefixes).emplace_back(prefix).push_back(direction);
+      }
+    }
+  }
+  return paths;
+}
+
 bool has_protected_pair(const NetworkGraph& graph, RouterIndex head_end, RouterIndex tail_end,
                         const Constraints& constraints, DirectionFilter is_usable) {
   const auto has_standby = [&](const std::optional<Path>& path) {
@@ -325,7 +344,14 @@ bool has_protected_pair(const NetworkGraph& graph, RouterIndex head_end, RouterI
       return direction != excluded && is_usable(direction);
     }));
   };
-  return has_standby(best_path) || (best_path && std::ranges::any_of(*best_path, has_pair_without));
+  const auto starts_pair = [&](const Path& path) {
+    return !find_path_error(graph, path,
+                            {.tail_end = graph.get_router_name(tail_end), .constraints = constraints}) &&
+           has_standby(path);
+  };
+  return best_path &&
+         (has_standby(best_path) || std::ranges::any_of(*best_path, has_pair_without) ||
+          std::ranges::any_of(list_simple_paths(graph, head_end, tail_end, is_usable), starts_pair));
 }
 
 }  // namespace pomona::verify

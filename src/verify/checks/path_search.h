@@ -48,8 +48,12 @@ bool are_diverse(const NetworkGraph& graph, const Path& first, const Path& secon
 std::optional<Path> find_standby_path(const NetworkGraph& graph, const Path& other,
                                       const Constraints& constraints, DirectionFilter is_usable);
 
-// Returns whether it finds two paths with Diversity::kNode. The first is the best path, or, since that can
-// block every standby, the best without one of its links. It can miss a pair that needs more exclusions.
+// Returns the simple paths, without regard to constraints. In a large graph it stops after kMaxPathListSteps.
+std::vector<Path> list_simple_paths(const NetworkGraph& graph, RouterIndex head_end, RouterIndex tail_end,
+                                    DirectionFilter is_usable);
+inline constexpr std::size_t kMaxPathListSteps = 5000;
+
+// Returns whether it finds two paths with Diversity::kNode. It is exact if list_simple_paths is complete.
 bool has_protected_pair(const NetworkGraph& graph, RouterIndex head_end, RouterIndex tail_end,
                         const Constraints& constraints, DirectionFilter is_usable);
 

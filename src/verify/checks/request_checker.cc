@@ -332,15 +332,20 @@ bool RequestChecker::has_had_free_path(UnixTime time, RouterIndex head_end, cons
     // A snapshot dates the change by the router's own clock.
     start = tunnel->cause == ChangeCause::kStart ? UnixTime() : tunnel->changed;
   }
+  bool is_restoration = true;
   for (const auto& [number, pending] : pending_calls_) {
     if (pending.call.head_end == head_end && pending.call.name == name) {
+      is_restoration = false;
       start = std::min(start, pending.sent);
     }
   }
   start = std::max(start, time - NetworkMirror::kPeakRetention);
   const auto specs = get_possible_specs(head_end, id);
   return start != kEndOfTime && !specs.empty() && std::ranges::all_of(specs, [&](const TunnelSpec* spec) {
-           return has_path(head_end, id, *spec, [&](DirectionIndex direction) {
+           // A restoration needs only one path. A write may go on after its timeout.
+           TunnelSpec needed = *spec;
+           needed.protection = is_restoration && specs.size() == 1 ? Protection::kNone : needed.protection;
+           return has_path(head_end, id, needed, [&](DirectionIndex direction) {
              // A restoration does not wait for the record of a link that has just returned.
              return mirror_.get_usable_since(direction) <= start - kRerouteDeadline &&
                     mirror_.has_had_capacity(direction, start, spec->bandwidth_mbps);

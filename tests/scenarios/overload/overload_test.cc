@@ -163,7 +163,7 @@ TEST_F(OverloadTest, LateRenewalsExtendNoLeaseOfARouterThatRunsOnTime) {
   repair_link("ab");
 }
 
-TEST_F(OverloadTest, SustainedOverloadCancelsTheReoptimizationAfterARepair) {
+TEST_F(OverloadTest, SustainedOverloadPostponesTheReoptimizationAfterARepairBeyondConvergence) {
   start_network(make_diamond());
   cut_link("ab");
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
@@ -174,8 +174,7 @@ TEST_F(OverloadTest, SustainedOverloadCancelsTheReoptimizationAfterARepair) {
   EXPECT_FALSE(get_status("a").has_pending_moves);
   run_for(10s);
   EXPECT_EQ(get_path("a/t"), detour);
-  run_command("a", ReoptimizeTunnels{});
-  wait_for_convergence();
+  run_for(35s);
   EXPECT_NE(get_path("a/t"), detour);
 }
 

@@ -367,6 +367,31 @@ TEST_F(StandbyPath, PartnerAvoidsBothPaths) {
   EXPECT_THAT(get_path("a/u"), ElementsAre("ae", "ed"));
 }
 
+TEST_F(StandbyPath, IsBuiltOnceThePartnerDropsItsDiversity) {
+  start_three_paths();
+  add_tunnel("a/t", make_protected_spec());
+  add_tunnel("a/u", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "t"}});
+  cut_link("cd");
+  wait_for_convergence();
+  ASSERT_EQ(get_paths(), "ab bd |");
+  ASSERT_TRUE(run_command("a", PatchTunnel{"u", {.diverse_from = ""}}));
+  run_for(2s);
+  EXPECT_EQ(get_paths(), "ab bd | ae ed");
+}
+
+TEST_F(StandbyPath, IsAttemptedWhileTheActivePathCannotLeaveADrain) {
+  start_three_paths();
+  add_tunnel("a/t", make_protected_spec());
+  set_drain({DrainKind::kLink, "ed"}, true);
+  for (const char* link : {"ed", "bd", "cd"}) {
+    cut_link(link);
+  }
+  wait_for_convergence();
+  repair_link("ed");
+  wait_for_convergence();
+  EXPECT_NE(get_tunnel("a/t").standby_reason.value().code, ReasonCode::kStarting);
+}
+
 class NodeDiversity : public Scenario {
  protected:
   // The two shortest link-diverse paths both cross b.

@@ -55,8 +55,9 @@ class HeadEndFixture : public testing::Test, TransitRouter {
   HeadEndPart part{context, settings, ted, table, diameter};
   SetupQueue queue{part};
   ReviewQueue reviews;
-  LinkUpHoldDown hold_down{part};
-  DiversityCoordinator diversity{part, queue, hold_down};
+  LinkClaims link_claims{part, signaling.get_hops()};
+  LinkUpHoldDown hold_down{part, link_claims};
+  DiversityCoordinator diversity{part, queue, reviews, hold_down};
   PathSelector selector{part, diversity};
   SetupSignaler signaler{part, signaling, queue, diversity, 1};
   SetupEngine engine{part, queue, hold_down, diversity, selector, signaler};

@@ -155,15 +155,15 @@ TEST_F(SetupTest, RequestWithoutAPathQueriesTheOwnersAtItsDeadline) {
   EXPECT_THAT(setup.unconfirmed_edges, testing::Contains(get_edges().back()));
 }
 
-TEST_F(SetupTest, OnlyAReoptimizationExpiresUntried) {
-  add_move(add_tunnel("optional"), SetupKind::kReoptimization);
+TEST_F(SetupTest, NoMoveExpiresUntried) {
   const pomona::Setup& mandatory = add_move(add_tunnel("mandatory"), SetupKind::kReplacement);
+  add_move(add_tunnel("optional"), SetupKind::kReoptimization);
   advance_time(kMoveTimeout + 1ms);
 
   const std::vector<SetupResult> results = run_due_steps();
 
-  ASSERT_EQ(results.size(), 1);
-  EXPECT_EQ(results.front().setup->trace.search_count, 0);
+  ASSERT_EQ(results.size(), 1);  // No path is shorter.
+  EXPECT_EQ(results.front().setup->trace.search_count, 1);
   EXPECT_TRUE(mandatory.is_in<setup_state::Signaling>());
 }
 

@@ -1,0 +1,147 @@
+#include "core/tunnels/link_claims.h"
+
+#include "core/datagram/datagram_forwarder.h"
+
+namespace pomona {
+namespace {
+
+constexpr Duration kClaimRepeatInterval = std::chrono::milliseconds(500);
+// Each relay visits all hops.
+constexpr Duration kMinRelayInterval = std::chrono::milliseconds(50);
+// Two tunnels that hold each other's earlier paths would renew each other's claims.
+constexpr std::uint32_t kMaxClaimDepth = 8;
+
+void merge_claim(LinkClaim& merged, const LinkClaim& claim, Mbps release_mbps) {
+  merged = {std::max(merged.expiry, claim.expiry), std::min(merged.priority, claim.priority),
+            std::min(release_mbps, kMaxMbps), claim.expiry > merged.expiry ? claim.depth : merged.depth};
+}
+
+}  // namespace
+
+LinkClaims::LinkClaims(const HeadEndPart& part, const HopTable& hops) : HeadEndPart(part), hops_(hops) {
+  ted_.get_datagrams().add_handler(
+      wire::DatagramPayload::kLinkClaim,
+      [this](const auto& payload, auto&& /*bytes*/) { handle_message(payload.link_claim()); });
+}
+
+LinkClaims::EdgeKey LinkClaims::make_key(EdgeIndex edge) const {
+  const Graph& graph = ted_.get_graph();
+  return {graph.get_node(graph.get_edge(edge).from).id, graph.get_details(edge).link};
+}
+
+void LinkClaims::send_claim(EdgeIndex edge, const LinkClaim& claim) {
+  if (claim.depth <= kMaxClaimDepth) {
+    LinkClaim& merged = unsent_[make_key(edge)];
+    merge_claim(merged, claim, merged.release_mbps + claim.release_mbps);
+  }
+}
+
+bool LinkClaims::has_sent_claim(EdgeIndex edge) const {
+  const auto claim = sent_.find(make_key(edge));
+  return claim != sent_.end() && get_now() < claim->second.expiry;
+}
+
+LinkClaim* LinkClaims::find_claim(EdgeIndex edge) {
+  const auto claim = received_.empty() ? received_.end() : received_.find(make_key(edge));
+  return claim != received_.end() && get_now() < claim->second.expiry ? &claim->second : nullptr;
+}
+
+void LinkClaims::handle_message(const wire::LinkClaim& message) {
+  const EdgeKey key{RouterId{message.owner()}, LinkId{message.link()}};
+  const NodeIndex owner = ted_.get_graph().find_node(key.first);
+  const EdgeIndex edge = owner == kNoNode ? kNoEdge : ted_.get_graph().find_edge(owner, key.second);
+  if (edge == kNoEdge || (!message.is_relayed() && key.first != table_.get_own_id())) {
+    return;
+  }
+  const LinkClaim claim{
+      get_now() + std::min<Duration>(std::chrono::milliseconds(message.lifetime_ms()), kLinkClaimLifetime),
+      std::min<Priority>(message.priority(), kStandbyClaimPriority), message.release_mbps(),
+      std::min(message.depth(), kMaxClaimDepth)};
+  if (!message.is_relayed()) {
+    LinkClaim& merged = unrelayed_[key];
+    merge_claim(merged, claim, merged.release_mbps + claim.release_mbps);
+    return;
+  }
+  LinkClaim& merged = received_[key];
+  merged = get_now() < merged.expiry ? merged : LinkClaim();
+  merge_claim(merged, claim, claim.release_mbps);
+  if (std::ranges::count(claimed_edges_, edge) == 0) {
+    claimed_edges_.push_back(edge);
+  }
+}
+
+LinkClaims::ClaimMap LinkClaims::select_news(ClaimMap claims, ClaimMap& sent) const {
+  absl::erase_if(sent, [this](const auto& entry) { return entry.second.expiry <= get_now(); });
+  absl::erase_if(claims, [&](const auto& entry) {
+    const LinkClaim& claim = entry.second;
+    const auto [last, is_new] = sent.insert(entry);
+    const bool is_news = is_new || claim.expiry >= last->second.expiry + kClaimRepeatInterval ||
+                         claim.priority < last->second.priority ||
+                         (claim.release_mbps > 0 && last->second.release_mbps == 0);
+    if (is_news) {
+      merge_claim(last->second, claim, claim.release_mbps);
+    }
+    return !is_news;
+  });
+  return claims;
+}
+
+void LinkClaims::queue_relays() {
+  next_relay_time_ = get_now() + kMinRelayInterval;
+  const ClaimMap claims = select_news(std::exchange(unrelayed_, {}), relayed_);
+  if (claims.empty()) {
+    return;
+  }
+  absl::btree_set<std::pair<RouterId, LinkId>> users;
+  hops_.for_each_hop([&](const Hop& hop) {
+    if (claims.contains({table_.get_own_id(), hop.get_out_link()})) {
+      users.emplace(hop.path.head_end, hop.get_out_link());
+    }
+  });
+  context_.budget.charge(hops_.size());
+  for (const auto& [head_end, link] : users) {
+    const EdgeKey key{table_.get_own_id(), link};
+    outbox_.push_back({head_end, key, claims.at(key), /*is_relayed=*/true});
+  }
+}
+
+void LinkClaims::run_due_work() {
+  if (get_now() < get_next_deadline()) {
+    return;
+  }
+  absl::erase_if(received_, [this](const auto& entry) { return entry.second.expiry <= get_now(); });
+  if (outbox_.empty()) {
+    for (const auto& [key, claim] : select_news(std::exchange(unsent_, {}), sent_)) {
+      outbox_.push_back({key.first, key, claim});
+    }
+    if (!unrelayed_.empty() && next_relay_time_ <= get_now()) {
+      queue_relays();
+    }
+  }
+  for (WorkShare share(context_.budget); !outbox_.empty() && share.take_step(); outbox_.pop_front()) {
+    const auto& [destination, key, claim, is_relayed] = outbox_.front();
+    if (claim.expiry <= get_now()) {
+      continue;
+    }
+    wire::DatagramPayload payload;
+    wire::LinkClaim& message = *payload.mutable_link_claim();
+    message.set_owner(to_integer(key.first));
+    message.set_link(to_integer(key.second));
+    message.set_is_relayed(is_relayed);
+    message.set_lifetime_ms(
+        static_cast<std::uint32_t>((claim.expiry - get_now()) / std::chrono::milliseconds(1)));
+    message.set_priority(claim.priority);
+    message.set_release_mbps(static_cast<std::uint32_t>(claim.release_mbps));
+    message.set_depth(claim.depth);
+    ted_.send_datagram(destination, payload);
+  }
+}
+
+TimePoint LinkClaims::get_next_deadline() const {
+  if (!outbox_.empty() || !unsent_.empty()) {
+    return get_now();
+  }
+  return unrelayed_.empty() ? kNever : next_relay_time_;
+}
+
+}  // namespace pomona

@@ -1,0 +1,76 @@
+// Tells the head-ends that use a link that a tunnel lacks its bandwidth on an earlier path.
+//
+// A claim goes to the link's owner, which relays it to the head-ends of the link's LSPs. It is a hint: it
+// reserves nothing, and ends unless it is repeated.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+
+#include "core/signaling/hop_table.h"
+#include "core/tunnels/head_end_part.h"
+
+namespace pomona {
+
+namespace wire {
+class LinkClaim;
+}
+
+// The priority of a claim for a standby path, which is lower than that of any tunnel.
+inline constexpr Priority kStandbyClaimPriority = kPriorityCount;
+inline constexpr Duration kLinkClaimLifetime = std::chrono::milliseconds(1200);
+
+struct LinkClaim {
+  TimePoint expiry = TimePoint::min();
+  Priority priority = kStandbyClaimPriority;
+  Mbps release_mbps = 0;    // What standby paths of no higher priority must give up.
+  std::uint32_t depth = 0;  // The number of claims that have led to this one.
+};
+
+class LinkClaims : HeadEndPart {
+ public:
+  LinkClaims(const HeadEndPart& part, const HopTable& hops);
+
+  // The claims of one edge add up until the next run_due_work.
+  void send_claim(EdgeIndex edge, const LinkClaim& claim);
+  // Whether a claim that this router has sent for `edge` is still in force.
+  [[nodiscard]] bool has_sent_claim(EdgeIndex edge) const;
+  // Returns the received claim for `edge` if it is in force, or else nullptr.
+  [[nodiscard]] LinkClaim* find_claim(EdgeIndex edge);
+  // The edges for which claims have arrived since the last call.
+  [[nodiscard]] std::vector<EdgeIndex> take_claimed_edges() { return std::exchange(claimed_edges_, {}); }
+  [[nodiscard]] bool has_claimed_edges() const { return !claimed_edges_.empty(); }
+
+  void run_due_work();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  using EdgeKey = std::pair<RouterId, LinkId>;
+  using ClaimMap = absl::btree_map<EdgeKey, LinkClaim>;
+
+  struct Message {
+    RouterId destination{};
+    EdgeKey edge;
+    LinkClaim claim;
+    bool is_relayed = false;
+  };
+
+  [[nodiscard]] EdgeKey make_key(EdgeIndex edge) const;
+  void handle_message(const wire::LinkClaim& message);
+  // Returns the elements of `claims` that add to those in `sent`, and updates `sent`.
+  [[nodiscard]] ClaimMap select_news(ClaimMap claims, ClaimMap& sent) const;
+  void queue_relays();
+
+  const HopTable& hops_;
+  ClaimMap unsent_;
+  ClaimMap sent_;
+  ClaimMap unrelayed_;
+  ClaimMap relayed_;
+  ClaimMap received_;
+  std::vector<EdgeIndex> claimed_edges_;
+  std::deque<Message> outbox_;  // It is refilled only when it is empty.
+  TimePoint next_relay_time_ = TimePoint::min();
+};
+
+}  // namespace pomona

@@ -1,0 +1,257 @@
+#include "core/tunnels/path_recovery.h"
+
+#include <ranges>
+
+#include "core/paths/edge_filter.h"
+#include "core/paths/path_check.h"
+
+namespace pomona {
+namespace {
+
+// The first pass leaves the restorations time for their own attempts on their last paths.
+constexpr Duration kRecoveryPassInterval = std::chrono::milliseconds(150);
+constexpr WorkUnits kRecoveryVisitUnits = 8;
+
+bool is_earlier_route(const Tunnel& tunnel, const Route& route) {
+  return std::ranges::count(tunnel.earlier_paths.routes, route) > 0;
+}
+
+}  // namespace
+
+void PathRecovery::start_recovery() {
+  end_time_ = get_now() + kTopologySettlingTime;
+  if (!reviews_.lost.empty()) {
+    next_pass_time_ = std::min(next_pass_time_, get_now() + kRecoveryPassInterval);
+  }
+}
+
+TimePoint PathRecovery::get_next_deadline() const {
+  const TimePoint time = !unvisited_.empty() || claims_.has_claimed_edges() ? get_now() : next_pass_time_;
+  return std::max(std::min(time, claims_.get_next_deadline()),
+                  context_.overload.get_start_time(WorkClass::kMove));
+}
+
+void PathRecovery::run_due_work() {
+  if (get_now() < get_next_deadline()) {
+    return;
+  }
+  if (unvisited_.empty()) {
+    start_pass();
+  }
+  for (WorkShare share(context_.budget, kRecoveryVisitUnits); !unvisited_.empty() && share.take_step();
+       unvisited_.pop_back()) {
+    const TunnelId id = unvisited_.back();
+    Tunnel* tunnel = table_.find(id);
+    if (displaced_.contains(id) && (tunnel == nullptr || !visit_displaced_tunnel(*tunnel))) {
+      displaced_.erase(id);
+    }
+    if ((tunnel != nullptr && reviews_.lost.contains(id) && visit_lost_tunnel(*tunnel)) ||
+        displaced_.contains(id)) {
+      next_pass_time_ = std::min(next_pass_time_, get_now() + kRecoveryPassInterval);
+    }
+  }
+  if (unvisited_.empty()) {
+    claims_.run_due_work();
+  }
+}
+
+// New claims cause a visit of only the tunnels that they concern.
+void PathRecovery::start_pass() {
+  if (claims_.has_claimed_edges()) {
+    const std::vector<TunnelId> ids = table_.list_tunnels_on(claims_.take_claimed_edges());
+    context_.budget.charge(ids.size());
+    std::ranges::copy_if(ids, std::back_inserter(unvisited_), [this](TunnelId id) {
+      return !table_.find(id)->earlier_paths.routes.empty() && displaced_.insert(id).second;
+    });
+  }
+  if (next_pass_time_ <= get_now()) {
+    next_pass_time_ = kNever;
+    unvisited_.assign(displaced_.begin(), displaced_.end());
+    if (get_now() < end_time_) {
+      std::ranges::copy_if(reviews_.lost | std::views::keys, std::back_inserter(unvisited_),
+                           [this](TunnelId id) { return !displaced_.contains(id); });
+    }
+  }
+}
+
+std::vector<PathRecovery::Target> PathRecovery::list_targets(const Tunnel& tunnel) const {
+  std::vector<Route> routes = tunnel.earlier_paths.routes;
+  if (const auto* down = tunnel.state.find<tunnel_state::Down>();
+      down != nullptr && !is_earlier_route(tunnel, down->last_path.route)) {
+    routes.push_back(down->last_path.route);
+  }
+  std::erase_if(routes, [&](const Route& route) { return tunnel.holds_route(route); });
+  std::vector<Target> targets;
+  TunnelQuery query(*this, tunnel, *tunnel.saved);
+  query.add_diversity();
+  for (Route& route : routes) {
+    EdgeList edges = ted_.resolve_route(table_.get_own_id(), route);
+    query.level = AdmissionLevel::kIgnoreBandwidth;
+    if (edges.size() != route.size() || check_path(ted_.get_bandwidth(), query, edges)) {
+      continue;
+    }
+    query.level = AdmissionLevel::kUnreservedOnly;
+    const EdgeFilter filter(ted_.get_bandwidth(), query);
+    Target& target = targets.emplace_back(Target{std::move(route), std::move(edges)});
+    std::ranges::copy_if(target.edges, std::back_inserter(target.full_edges),
+                         [&](EdgeIndex edge) { return filter.assess_edge(edge).rejection.has_value(); });
+  }
+  return targets;
+}
+
+bool PathRecovery::is_diverse_from_active(const Tunnel& tunnel, const Target& target) const {
+  return assess_diversity(ted_.get_graph(), tunnel.active->edges, target.edges) == Diversity::kNode;
+}
+
+bool PathRecovery::visit_lost_tunnel(Tunnel& tunnel) {
+  TimePoint& complete_since = reviews_.lost.at(tunnel.id);
+  if (tunnel.earlier_paths.routes.empty() || (tunnel.active && !tunnel.lacks_standby()) ||
+      complete_since < get_now() - kPathSettlingTime) {
+    reviews_.lost.erase(tunnel.id);
+    return false;
+  }
+  const std::vector<Target> targets = list_targets(tunnel);
+  complete_since = targets.empty() ? kNever : std::min(complete_since, get_now());
+  if (targets.empty() || end_time_ <= get_now()) {
+    return false;
+  }
+  if (!tunnel.active) {
+    recover_down_tunnel(tunnel, targets);
+    return true;
+  }
+  if (tunnel.is_up() && tunnel.is_idle() && tunnel.make_standby_reason()->code != ReasonCode::kHeldDown) {
+    const auto target = std::ranges::find_if(
+        targets, [&](const Target& candidate) { return is_diverse_from_active(tunnel, candidate); });
+    if (target != targets.end()) {
+      move_or_claim(tunnel, *target, /*moves_standby=*/true, {get_now() + kLinkClaimLifetime});
+    }
+  }
+  return true;
+}
+
+void PathRecovery::recover_down_tunnel(Tunnel& tunnel, std::span<const Target> targets) {
+  Setup* setup = tunnel.reroute.get();
+  if (setup == nullptr || !setup->is_in<setup_state::Blocked>()) {
+    return;
+  }
+  // A tunnel that was down before the start waits for those that were up, until just before it would search.
+  if (tunnel.state.find<tunnel_state::Down>()->last_path.route.empty() && setup->claiming_since != kNever &&
+      get_now() < setup->started + kTopologySettlingTime &&
+      get_now() + 2 * kRecoveryPassInterval < setup->timer) {
+    return;
+  }
+  const auto target = std::ranges::find_if(targets, &EdgeList::empty, &Target::full_edges);
+  if (target != targets.end()) {
+    setup->suggested_route = target->route;
+    setup->has_tried_suggestion = false;
+    setups_.wake_setup(*setup);
+  } else {
+    // A standby path gives way only once the hold-down is over, and a search has found no other path.
+    claim_full_edges(tunnel, targets.front(), {get_now() + kLinkClaimLifetime, tunnel.saved->spec.priority},
+                     /*needs_release=*/setup->claiming_since == kNever);
+  }
+}
+
+LinkClaim* PathRecovery::find_claim(const Lsp& lsp, std::span<const EdgeIndex> kept_edges) const {
+  LinkClaim* best_claim = nullptr;
+  for (const EdgeIndex edge : lsp.edges) {
+    if (LinkClaim* claim = claims_.find_claim(edge);
+        claim != nullptr && std::ranges::count(kept_edges, edge) == 0 &&
+        (best_claim == nullptr || std::tie(claim->release_mbps, claim->expiry) >
+                                      std::tie(best_claim->release_mbps, best_claim->expiry))) {
+      best_claim = claim;
+    }
+  }
+  return best_claim;
+}
+
+bool PathRecovery::visit_displaced_tunnel(Tunnel& tunnel) {
+  const Lsp* standby = tunnel.find_standby();
+  if (!tunnel.is_up() || (find_claim(*tunnel.active, {}) == nullptr &&
+                          (standby == nullptr || find_claim(*standby, {}) == nullptr))) {
+    return false;
+  }
+  if (!tunnel.is_idle()) {
+    return true;
+  }
+  const bool is_active_displaced = !is_earlier_route(tunnel, tunnel.active->route);
+  const bool is_standby_displaced = standby != nullptr && !is_earlier_route(tunnel, standby->route);
+  bool is_waiting = false;
+  for (const Target& target :
+       is_active_displaced || is_standby_displaced ? list_targets(tunnel) : std::vector<Target>()) {
+    const LinkClaim* claim = is_active_displaced ? find_claim(*tunnel.active, target.edges) : nullptr;
+    bool moves_standby = false;
+    if (claim == nullptr && is_standby_displaced) {
+      // If the active LSP is in the way of the standby, it moves first.
+      moves_standby = is_diverse_from_active(tunnel, target);
+      claim = moves_standby || is_active_displaced ? find_claim(*standby, target.edges) : nullptr;
+    }
+    if (claim == nullptr) {
+      continue;
+    }
+    is_waiting = true;
+    move_or_claim(tunnel, target, moves_standby, {claim->expiry, claim->priority, 0, claim->depth + 1});
+    if (tunnel.reroute) {
+      // The claim may be in vain, so the tunnel looks for a shorter path once it has ended.
+      tunnel.reoptimization_time = claim->expiry;
+      tunnel.reoptimization_gain_percent = kMinGainPercent;
+      reviews_.deferred.emplace(claim->expiry, tunnel.id);
+      return true;
+    }
+  }
+  release_standby_if_claimed(tunnel);
+  return is_waiting;
+}
+
+void PathRecovery::release_standby_if_claimed(Tunnel& tunnel) {
+  const Lsp* standby = tunnel.find_standby();
+  LinkClaim* claim = standby != nullptr ? find_claim(*standby, {}) : nullptr;
+  if (claim == nullptr || claim->release_mbps == 0 || tunnel.saved->spec.priority < claim->priority ||
+      (is_earlier_route(tunnel, standby->route) &&
+       tunnel.earlier_paths.change_time + kPathSettlingTime <= get_now())) {
+    return;
+  }
+  claim->release_mbps -= std::min(claim->release_mbps, tunnel.saved->spec.bandwidth_mbps);
+  lifecycle_.handle_standby_lost(
+      tunnel, {ReasonCode::kInsufficientBandwidth, "it held the bandwidth of a tunnel that is down"});
+}
+
+void PathRecovery::move_or_claim(Tunnel& tunnel, const Target& target, bool moves_standby,
+                                 const LinkClaim& claim) {
+  if (!target.full_edges.empty()) {
+    claim_full_edges(tunnel, target, claim, /*needs_release=*/false);
+    return;
+  }
+  tunnel.earlier_paths.change_time = get_now();  // The move belongs to the series that it undoes.
+  setups_.add_setup(
+      tunnel,
+      {.kind = SetupKind::kRecoveryMove, .suggested_route = target.route, .moves_standby = moves_standby});
+}
+
+// The records may be stale, so an owner first confirms that its link is full. The claim of a link that has
+// got room stays in force until the whole path has.
+void PathRecovery::claim_full_edges(const Tunnel& tunnel, const Target& target, LinkClaim claim,
+                                    bool needs_release) {
+  const TunnelSpec& spec = tunnel.saved->spec;
+  const BandwidthView& view = ted_.get_bandwidth();
+  LedgerQueries& queries = ted_.get_ledger_queries();
+  const auto is_held_by_higher_priorities = [&](EdgeIndex edge) {
+    return spec.priority > 0 && view.get_unreserved_mbps(edge, spec.priority - 1) < spec.bandwidth_mbps;
+  };
+  needs_release &= std::ranges::none_of(target.full_edges, is_held_by_higher_priorities);
+  for (const EdgeIndex edge : target.edges) {
+    Mbps missing_mbps = 0;
+    if (std::ranges::count(target.full_edges, edge) > 0) {
+      queries.request_report(edge, get_now() - kRecoveryPassInterval);
+      const LedgerReport* report = queries.find_report(edge, get_now() - kMaxEvidenceAge);
+      missing_mbps =
+          report != nullptr ? std::max<Mbps>(spec.bandwidth_mbps - report->unreserved_mbps.back(), 0) : 0;
+    }
+    if (missing_mbps > 0 || claims_.has_sent_claim(edge)) {
+      claim.release_mbps = needs_release ? missing_mbps : 0;
+      claims_.send_claim(edge, claim);
+    }
+  }
+}
+
+}  // namespace pomona

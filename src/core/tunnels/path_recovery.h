@@ -1,0 +1,58 @@
+// Returns tunnels to their earlier paths once links are back, where that brings a tunnel or a standby path
+// up.
+//
+// While routers or links are missing, restorations, standby paths and moves take the bandwidth of the absent
+// tunnels. So a tunnel whose earlier path is complete, but full, claims its full links. The tunnels that have
+// come onto those links return to their own earlier paths, make-before-break, and claim in turn what those
+// lack. Each such move leaves one LSP fewer off its earlier path, so the moves end. See
+// journal/earlier-paths.md.
+#pragma once
+
+#include "core/tunnels/tunnel_lifecycle.h"
+
+namespace pomona {
+
+class PathRecovery : HeadEndPart {
+ public:
+  PathRecovery(const HeadEndPart& part, LinkClaims& claims, SetupQueue& setups, ReviewQueue& reviews,
+               TunnelLifecycle& lifecycle)
+      : HeadEndPart(part), claims_(claims), setups_(setups), reviews_(reviews), lifecycle_(lifecycle) {}
+
+  // Links have returned, or the saved tunnels are being loaded.
+  void start_recovery();
+  void run_due_work();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  // An earlier path that the tunnel does not hold, and that only bandwidth may keep it from.
+  struct Target {
+    Route route;
+    EdgeList edges;
+    EdgeList full_edges;
+  };
+
+  void start_pass();
+  // These two return whether the tunnel needs another visit.
+  [[nodiscard]] bool visit_lost_tunnel(Tunnel& tunnel);
+  [[nodiscard]] bool visit_displaced_tunnel(Tunnel& tunnel);
+  [[nodiscard]] std::vector<Target> list_targets(const Tunnel& tunnel) const;
+  [[nodiscard]] bool is_diverse_from_active(const Tunnel& tunnel, const Target& target) const;
+  // Returns the claim for a link of `lsp` that is not among `kept_edges`, or nullptr.
+  [[nodiscard]] LinkClaim* find_claim(const Lsp& lsp, std::span<const EdgeIndex> kept_edges) const;
+  void recover_down_tunnel(Tunnel& tunnel, std::span<const Target> targets);
+  // Moves the tunnel to `target`, or else makes `claim` for its full links.
+  void move_or_claim(Tunnel& tunnel, const Target& target, bool moves_standby, const LinkClaim& claim);
+  void claim_full_edges(const Tunnel& tunnel, const Target& target, LinkClaim claim, bool needs_release);
+  void release_standby_if_claimed(Tunnel& tunnel);
+
+  LinkClaims& claims_;
+  SetupQueue& setups_;
+  ReviewQueue& reviews_;
+  TunnelLifecycle& lifecycle_;
+  TimePoint end_time_ = TimePoint::min();  // Until then, the tunnels that have lost a path make claims.
+  TimePoint next_pass_time_ = kNever;
+  absl::btree_set<TunnelId> displaced_;  // They use claimed links.
+  std::vector<TunnelId> unvisited_;      // Of the running pass.
+};
+
+}  // namespace pomona
