@@ -6,41 +6,25 @@ import re
 import shutil
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
 
-from lab_harness import (HAS_SWITCH, POMONA, SOURCE_DIRECTORY, make_link, make_ring, make_topology,
-                         run_pomona, wait_until)
+from lab_harness import POMONA, SOURCE_DIRECTORY, make_link, make_ring, make_topology, run_pomona, wait_until
+from switch_harness import (SwitchProcesses, dump_flows, list_labels, list_switch_processes, needs_switch,
+                            run_in_switch, start_video_lab)
 
-needs_switch = pytest.mark.skipif(not HAS_SWITCH, reason="forwarding needs root and Open vSwitch")
 PACKET_COUNT = 1500
 
 
 @pytest.fixture
 def lab(create_lab):
-    """A ring with switches, and r0/video over r1 to r2."""
-    topology = make_ring(delay_us=500)
-    topology["links"][2]["metric"] = 20
-    lab = create_lab(topology, "--forwarding")
-    lab.run("tunnel", "add", "r0/video", "--to", "r2", "--bandwidth", "1G", "--prefix", "192.0.2.0/24")
-    return lab
+    return start_video_lab(create_lab)
 
 
-def run_in_switch(lab, router, *arguments):
-    """Return the output of a program that runs in the directory and the namespace of a switch."""
-    directory = lab.directory / "forwarding" / "switches" / router
-    return subprocess.run(["nsenter", "--net=netns", *arguments], cwd=directory, check=True, text=True,
-                          env={**os.environ, "OVS_RUNDIR": str(directory)}, capture_output=True).stdout
-
-
-def dump_flows(lab, router_index, selection):
-    return run_in_switch(lab, f"r{router_index}", "ovs-ofctl", "-O", "OpenFlow14", "dump-flows", "bridge",
-                         selection)
-
-
-def list_labels(lab, router_index):
-    return sorted(map(int, re.findall(r"mpls_label=(\d+)", dump_flows(lab, router_index, "table=3"))))
+@pytest.fixture
+def processes(lab):
+    with SwitchProcesses(lab) as processes:
+        yield processes
 
 
 def wait_until_bridges_equal_tables(lab):
@@ -62,44 +46,6 @@ def ping_during(lab, run_action):
         finally:
             ping.send_signal(signal.SIGINT)
         return json.loads(ping.communicate(timeout=30)[0])
-
-
-def list_switch_processes(lab, subdirectory=""):
-    """Return the command line of each process of the switches, by process ID."""
-    processes = {}
-    for path in Path("/proc").glob("[0-9]*"):
-        try:
-            if os.readlink(path / "cwd").startswith(f"{lab.directory}/forwarding/{subdirectory}"):
-                processes[int(path.name)] = (path / "cmdline").read_text().split("\0")[:-1]
-        except OSError:
-            pass  # The process has exited.
-    return processes
-
-
-def find_process(lab, router, argument):
-    """Return the ID and the command line of the process of a router's switch that has `argument`."""
-    item, = [item for item in list_switch_processes(lab, f"switches/{router}").items() if argument in item[1]]
-    return item
-
-
-@pytest.fixture
-def restart_process(lab):
-    """A function that kills a program of a router's switch, runs an action, and starts it again."""
-    replacements = []
-
-    def restart(router, argument, run_action=lambda: None, prefix=(), suffix=()):
-        process_id, command = find_process(lab, router, argument)
-        environment = dict(entry.split("=", 1) for entry in
-                           Path(f"/proc/{process_id}/environ").read_text().split("\0")[:-1])
-        os.kill(process_id, signal.SIGKILL)
-        wait_until(lambda: process_id not in list_switch_processes(lab))
-        run_action()
-        directory = lab.directory / "forwarding" / "switches" / router
-        replacements.append(subprocess.Popen([*prefix, *command, *suffix], cwd=directory, env=environment))
-    yield restart
-    for process in replacements:
-        process.kill()
-        process.wait()
 
 
 @needs_switch
@@ -173,22 +119,22 @@ def test_a_new_tail_end_is_no_misdelivery(lab):
 
 
 @needs_switch
-def test_a_stale_switch_that_sends_the_label_of_another_tunnel_reaches_no_host(lab):
+def test_a_stale_switch_that_sends_the_label_of_another_tunnel_reaches_no_host(lab, processes):
     lab.add_tunnel("r0", "other", "r1", 100)
     labels = {entry["tunnel"]: entry["out_label"] for entry in lab.fetch("r0", "forwarding")["entries"]}
     wait_until(lambda: lab.run("lab", "ping", "other", "--count", 1, expected_status=None).returncode == 0)
     flow, = re.findall(rf"(metadata=.*:{labels['video']}->mpls_label.*)", dump_flows(lab, 0, "table=2"))
     stale_flow = flow.replace(f":{labels['video']}->mpls_label", f":{labels['other']}->mpls_label")
-    os.kill(find_process(lab, "r0", "forward")[0], signal.SIGKILL)
+    processes.kill_process("r0", "forward")
     run_in_switch(lab, "r0", "ovs-ofctl", "-O", "OpenFlow14", "mod-flows", "bridge", f"table=2,{stale_flow}")
     result = lab.run_json("lab", "ping", "video", "--count", 5, "--interval", "10ms", expected_status=1)
     assert (result["sent"], result["received"], result["misdelivered"]) == (5, 0, 0)
 
 
 @needs_switch
-def test_delivered_frames_have_the_host_mac(lab, restart_process):
+def test_delivered_frames_have_the_host_mac(lab, processes):
     label, = list_labels(lab, 2)
-    restart_process("r2", "forward", suffix=["--host-mac", "02:00:00:00:00:2a"])
+    processes.restart_process("r2", "forward", suffix=["--host-mac", "02:00:00:00:00:2a"])
     tag, = re.findall(r"dl_src=([\da-f:]+)", dump_flows(lab, 2, "table=3"))
     packet = f"in_port=link1,dl_src={tag},mpls,mpls_bos=1,mpls_label={label},mpls_ttl=9"
     wait_until(lambda: "dst=02:00:00:00:00:2a" in run_in_switch(lab, "r2", "ovs-appctl", "ofproto/trace",
@@ -224,18 +170,18 @@ def test_the_longest_prefix_selects_the_tunnel(lab):
 
 
 @needs_switch
-def test_the_bridge_is_resynchronized_after_each_restart(lab, restart_process):
+def test_the_bridge_is_resynchronized_after_each_restart(lab, processes):
     def count_acknowledgments():
         return lab.fetch("r1", "status")["counters"]["forwarder_acknowledgments"]
 
     def restart_forwarder():
         old_count = count_acknowledgments()
-        restart_process("r1", "forward")
+        processes.restart_process("r1", "forward")
         wait_until(lambda: count_acknowledgments() > old_count)
     result = ping_during(lab, restart_forwarder)
     assert result["sent"] == result["received"]
 
-    restart_process("r2", "forward", lambda: lab.run("tunnel", "resize", "r0/video", "2G"))
+    processes.restart_process("r2", "forward", lambda: lab.run("tunnel", "resize", "r0/video", "2G"))
     assert lab.fetch("r2", "status")["counters"]["forwarder_timeouts"] == 1
     wait_until_bridges_equal_tables(lab)
 
@@ -248,7 +194,7 @@ def test_the_bridge_is_resynchronized_after_each_restart(lab, restart_process):
     wait_until_bridges_equal_tables(lab)
     assert not set(labels) & set(list_labels(lab, 2))
 
-    restart_process("r1", "ovs-vswitchd", prefix=["nsenter", "--net=netns"])
+    processes.restart_process("r1", "ovs-vswitchd")
     wait_until(lambda: lab.run("lab", "ping", "video", "--count", 1, expected_status=None).returncode == 0)
 
 
