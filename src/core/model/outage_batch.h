@@ -37,6 +37,17 @@ struct OutageUpdate {
   bool is_withdrawn = false;  // The path has not failed after all.
 };
 
+// The tunnel was up on a path through `router`, whose switch was unverified. It replaces the earlier update
+// with the same name, router and start.
+struct UnverifiedPeriod {
+  std::string name;
+  RouterId router{};
+  UnixTime start;
+  UnixTime end;  // UnixTime::max() while it lasts.
+
+  bool operator==(const UnverifiedPeriod&) const = default;
+};
+
 // A session is a run of batches without a loss. Each start of the router begins one.
 struct OutageSession {
   UnixTime start;
@@ -50,6 +61,8 @@ struct OutageBatch {
   std::optional<OutageSession> session;  // In the first batch of one.
   std::vector<TunnelPeriodUpdate> periods;
   std::vector<OutageUpdate> outages;
+  bool ends_unverified_periods = false;  // Those that last end now, unless this batch has them.
+  std::vector<UnverifiedPeriod> unverified_periods;
   // In the last batch of a pass: no outage that a later batch adds starts before this time.
   std::optional<TimePoint> recorded_until;
 };

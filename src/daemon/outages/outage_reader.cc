@@ -22,6 +22,17 @@ Duration measure_overlap(UnixInterval first, UnixInterval second) {
   return overlap.end - overlap.start;
 }
 
+// Returns the part of `window` that at least one of `intervals` covers.
+Duration measure_union(std::vector<UnixInterval> intervals, UnixInterval window) {
+  std::ranges::sort(intervals, {}, &UnixInterval::start);
+  Duration total{};
+  for (const UnixInterval& interval : intervals) {
+    total += measure_overlap(interval, window);
+    window.start = std::max(window.start, interval.end);
+  }
+  return total;
+}
+
 UnixInterval get_row_interval(const SqliteStatement& row, int start_column) {
   return {from_unix_us(row.get_integer(start_column)), from_unix_us(row.get_integer(start_column + 1))};
 }
@@ -102,6 +113,7 @@ class OutageSnapshot {
       for (const UnixInterval& unknown : unknown_periods_) {
         view.unknown_time += measure_overlap(service, unknown);
       }
+      view.unknown_time += measure_unverified_time(name, service);
       const UnixInterval recorded = intersect_intervals(service, {complete_since_, UnixTime::max()});
       for (const UnixInterval outage :
            selects_failures ? selected_outages[std::string(name)] : read_tunnel_outages(name, recorded)) {
@@ -163,6 +175,22 @@ class OutageSnapshot {
       outages.push_back(get_row_interval(tunnel_outages_, 0));
     }
     return outages;
+  }
+
+  // Returns the time on unverified switches that is neither an outage nor unknown for another reason.
+  Duration measure_unverified_time(std::string_view name, UnixInterval service) {
+    std::vector<UnixInterval> intervals;
+    for (unverified_periods_.bind_parameters({name, to_unix_us(service.end)});
+         unverified_periods_.read_next_row();) {
+      intervals.push_back(get_row_interval(unverified_periods_, 0));
+    }
+    if (intervals.empty()) {
+      return {};
+    }
+    std::vector<UnixInterval> other_intervals = read_tunnel_outages(name, service);
+    other_intervals.insert(other_intervals.end(), unknown_periods_.begin(), unknown_periods_.end());
+    intervals.insert(intervals.end(), other_intervals.begin(), other_intervals.end());
+    return measure_union(std::move(intervals), service) - measure_union(std::move(other_intervals), service);
   }
 
   // Those of the queried link and SRLG. The order of their ends is nearly that of the table's pages.
@@ -242,6 +270,8 @@ class OutageSnapshot {
   SqliteConnection connection_;
   SqliteStatement tunnel_outages_ =
       connection_.prepare_statement("SELECT start, end FROM outages WHERE name = ? AND end > ? ORDER BY end");
+  SqliteStatement unverified_periods_ =
+      connection_.prepare_statement("SELECT start, end FROM unverified_periods WHERE name = ? AND start < ?");
   UnixTime complete_since_;
   UnixInterval window_;
   std::vector<UnixInterval> unknown_periods_;  // Disjoint and in order.

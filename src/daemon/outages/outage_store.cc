@@ -43,6 +43,15 @@ constexpr const char* kOutageSchema = R"(
   COMMIT;
 )";
 
+// A file of 0.3.0 lacks this table, and 0.3.0 ignores it.
+constexpr const char* kUnverifiedPeriodSchema = R"(
+  BEGIN;
+  CREATE TABLE IF NOT EXISTS unverified_periods (
+    name BLOB, start INTEGER, router INTEGER, end INTEGER, PRIMARY KEY (name, start, router)) WITHOUT ROWID;
+  CREATE INDEX IF NOT EXISTS unverified_periods_by_end ON unverified_periods (end);
+  COMMIT;
+)";
+
 // A smaller change of the offset between the clocks may be a preemption between their readings.
 constexpr Duration kMinClockStep = std::chrono::seconds(1);
 // Each expiry deletes at most one day, so a clock that is briefly years ahead does not erase the history.
@@ -90,6 +99,7 @@ void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limi
   follow_clock(batch.now);
   std::ranges::for_each(batch.periods, std::bind_front(&OutageStore::write_period, this));
   std::ranges::for_each(batch.outages, std::bind_front(&OutageStore::write_outage, this));
+  write_unverified_periods(batch);
   Heartbeat next = *heartbeat_;
   if (batch.recorded_until) {
     const UnixTime recorded_until = batch.now.wall - (batch.now.monotonic - *batch.recorded_until);
@@ -154,6 +164,7 @@ void OutageStore::open_files() {
         fmt::format("its format version is {}, and this program supports {}; upgrade pomonad", version,
                     kOutageFormatVersion));
   }
+  connection_->execute_script(kUnverifiedPeriodSchema);
 }
 
 void OutageStore::run_sql(const char* sql, std::initializer_list<SqliteStatement::Parameter> parameters) {
@@ -292,6 +303,19 @@ void OutageStore::write_outage(const OutageUpdate& update) {
   }
 }
 
+void OutageStore::write_unverified_periods(const OutageBatch& batch) {
+  if (batch.ends_unverified_periods &&
+      query_integer("SELECT 1 FROM unverified_periods WHERE end = ?", {kOpenEnd}) != 0) {
+    run_sql("UPDATE unverified_periods SET end = max(start, ?) WHERE end = ?",
+            {to_unix_us(batch.now.wall), kOpenEnd});
+  }
+  for (const UnverifiedPeriod& period : batch.unverified_periods) {
+    run_sql("INSERT OR REPLACE INTO unverified_periods VALUES (?, ?, ?, ?)",
+            {period.name, to_unix_us(period.start), static_cast<std::int64_t>(to_integer(period.router)),
+             to_unix_us(period.end)});
+  }
+}
+
 // A tunnel that was down when the last session ended stays in that outage.
 OutageStore::OpenOutage OutageStore::insert_outage(const OutageUpdate& update) {
   OpenOutage outage{.start = update.start};
@@ -363,7 +387,7 @@ void OutageStore::enforce_limits(Instant now, const OutageLimits& limits) {
        ++step) {
     const std::int64_t end = query_integer(
         "SELECT max(end) FROM (SELECT end FROM outages WHERE end < ?1 UNION ALL SELECT end FROM tunnels "
-        "WHERE end < ?1 "
+        "WHERE end < ?1 UNION ALL SELECT end FROM unverified_periods WHERE end < ?1 "
         "ORDER BY end LIMIT ?2)",
         {kOpenEnd, kDeletedRowCount});
     if (end == 0) {
@@ -374,9 +398,10 @@ void OutageStore::enforce_limits(Instant now, const OutageLimits& limits) {
 }
 
 void OutageStore::delete_records(std::int64_t until_unix_us) {
-  for (const char* sql : {"DELETE FROM outages WHERE end <= ?", "DELETE FROM tunnels WHERE end <= ?",
-                          "DELETE FROM unknown_periods WHERE end <= ?",
-                          "UPDATE progress SET complete_since = max(complete_since, ?)"}) {
+  for (const char* sql :
+       {"DELETE FROM outages WHERE end <= ?", "DELETE FROM tunnels WHERE end <= ?",
+        "DELETE FROM unknown_periods WHERE end <= ?", "DELETE FROM unverified_periods WHERE end <= ?",
+        "UPDATE progress SET complete_since = max(complete_since, ?)"}) {
     run_sql(sql, {until_unix_us});
   }
 }

@@ -69,6 +69,7 @@ class OutageStore {
   void follow_clock(Instant now);
   void write_period(const TunnelPeriodUpdate& period);
   void write_outage(const OutageUpdate& update);
+  void write_unverified_periods(const OutageBatch& batch);
   OpenOutage insert_outage(const OutageUpdate& update);
   void count_outage(OpenOutage& outage, UnixTime until);
   void finish_pass(UnixTime recorded_until);

@@ -94,6 +94,21 @@ class OutageStoreTest : public testing::Test {
   std::optional<OutageStore> store;
 };
 
+TEST_F(OutageStoreTest, TimeOnUnverifiedSwitchesIsUnknownUnlessItIsAnOutage) {
+  const UnixTime start = now.wall - 20s;
+  write_pass({.outages = {make_outage(1s)},
+              .unverified_periods = {{"t", RouterId{1}, start, UnixTime::max()},
+                                     {"t", RouterId{2}, start, UnixTime::max()},
+                                     {"other", RouterId{1}, kFirstStart, UnixTime::max()}}});
+  advance_time(10s);
+  write_pass({.unverified_periods = {{"t", RouterId{2}, start, start + 5s}}});
+  EXPECT_THAT(read_times(), ElementsAre(110s, 1s, 29s));
+  write_pass({.ends_unverified_periods = true});
+  advance_time(10s);
+  write_pass({});
+  EXPECT_THAT(read_times(), ElementsAre(120s, 1s, 29s));
+}
+
 TEST_F(OutageStoreTest, LaterUpdatesReplaceAnOutageAndCountOnce) {
   OutageUpdate outage = make_outage(1900ms);
   outage.is_settled = false;
