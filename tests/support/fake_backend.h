@@ -49,7 +49,7 @@ struct FakeBackend : ApiBackend {
   std::vector<LinkSummary> get_link_summaries() override { return {}; }
   DatabaseView get_database() override { return database; }
   std::vector<RouteView> get_routes() override { return {}; }
-  ForwardingView get_forwarding_table() override { return {}; }
+  ForwardingView get_forwarding_table() override { return forwarding_table; }
   StatusView get_status() override { return {.name = "a"}; }
   RecordBackend& get_records() override { return records; }
   void log_warning(std::string_view event, std::string_view /*message*/) override {
@@ -57,6 +57,7 @@ struct FakeBackend : ApiBackend {
   }
 
   EmptyRecords records;
+  ForwardingView forwarding_table;
   std::vector<Command> commands;
   bool holds_replies = false;
   std::vector<ReplyHandler> held_handlers;

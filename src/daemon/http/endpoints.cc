@@ -78,7 +78,7 @@ void list_links(const Call& call) {
 
 void get_database(const Call& call) {
   DatabaseView database = call.services.backend.get_database();
-  const std::size_t snapshot_bytes = database.links.size() * sizeof(DatabaseLinkView);
+  const std::size_t snapshot_bytes = count_owned_bytes(database.links);
   if (const std::optional<std::string> origin = call.find_parameter("origin")) {
     std::erase_if(database.records, [&](const RecordView& record) { return record.origin != *origin; });
     std::erase_if(database.links, [&](const DatabaseLinkView& link) { return link.from != *origin; });

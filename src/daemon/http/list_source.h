@@ -5,6 +5,7 @@
 #include <deque>
 #include <utility>
 
+#include "daemon/http/owned_bytes.h"
 #include "daemon/http/response.h"
 #include "formats/api/json.h"
 
@@ -17,7 +18,7 @@ class ListSource final : public BodySource {
   template <typename Element>
   void add_array(std::vector<Element> elements) {
     const std::size_t size = elements.size();
-    snapshot_bytes_ += size * sizeof(Element);
+    snapshot_bytes_ += count_owned_bytes(elements);
     arrays_.push_back({std::exchange(trailing_text_, "]") + '[', size,
                        [elements = std::move(elements)](std::string& text, std::size_t index) {
                          append_json(text, elements[index]);

@@ -145,6 +145,12 @@ TEST_F(Endpoints, NoSnapshotIsTakenWhileMemoryIsExhausted) {
             204);
 }
 
+TEST_F(Endpoints, ThePrefixesOfTheForwardingTableCountAsMemory) {
+  backend.forwarding_table.entries.resize(10,
+                                          {.prefixes = std::vector<std::string>(64, "198.51.100.128/25")});
+  EXPECT_GT(send_request({"GET", "/v1/forwarding"}).snapshot_bytes, (sizeof(std::string) + 16) * 64 * 10);
+}
+
 TEST_F(Endpoints, TheTunnelListJoinsItsPages) {
   for (const std::size_t count : {std::size_t{0}, kTunnelsPerPage, 3 * kTunnelsPerPage + 1}) {
     set_tunnel_count(count);
