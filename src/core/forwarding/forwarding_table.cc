@@ -17,19 +17,28 @@ ForwardingTable::ForwardingTable(Context& context, const RouterSettings& setting
       hops_(signaling.get_hops()),
       tunnels_(tunnels),
       label_range_(context, stored_state, boot_id, hops_.get_allocator()),
-      switch_monitor_(context, stored_state) {}
+      switch_monitor_(context, stored_state) {
+  // Moves can arrive before the forwarder has connected again.
+  if (switch_monitor_.has_switch()) {
+    signaling_.set_forwarder_state(ForwarderState::kCurrent);
+  }
+}
+
+void ForwardingTable::start_publishing() {
+  has_current_prefixes_ |= tunnels_.is_publishing();
+  for (const Label label : hops_.start_recording_changes()) {
+    update_entry(label_entries_, label, make_label_entry(label));
+  }
+  for (const auto& [id, tunnel] : tunnels_.get_all()) {
+    update_tunnel_entry(id);
+  }
+  tunnels_.start_recording_changes();
+  is_publishing_ = true;
+}
 
 ForwardingView ForwardingTable::get_view() {
   if (!is_publishing_) {
-    has_current_prefixes_ |= tunnels_.is_publishing();
-    for (const Label label : hops_.start_recording_changes()) {
-      update_entry(label_entries_, label, make_label_entry(label));
-    }
-    for (const auto& [id, tunnel] : tunnels_.get_all()) {
-      update_entry(tunnel_entries_, id, make_tunnel_entry(id));
-    }
-    tunnels_.start_recording_changes();
-    is_publishing_ = true;
+    start_publishing();
   }
   publish_changes();
   ForwardingView view{.boot_id = boot_id_, .version = version_};
@@ -106,6 +115,9 @@ void ForwardingTable::run_due_work() {
 }
 
 void ForwardingTable::finish_slice() {
+  if (!is_publishing_ && switch_monitor_.has_switch()) {
+    start_publishing();
+  }
   if (is_publishing_) {
     publish_changes();
     switch_monitor_.record_versions(version_, acknowledged_version_);
@@ -153,7 +165,7 @@ void ForwardingTable::publish_changes() {
   for (HeldResv& resv : signaling_.take_held_resvs()) {
     pending_changes_.push_back({std::move(resv), version_, deadline});
   }
-  if (has_moved_packets && acknowledgment_count_ > 0 && acknowledged_version_ >= overdue_version_) {
+  if (has_moved_packets && signaling_.get_forwarder_state() == ForwarderState::kCurrent) {
     pending_changes_.push_back({std::nullopt, version_, deadline});
   }
 }

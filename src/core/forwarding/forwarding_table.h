@@ -1,5 +1,6 @@
 // Derives the forwarding table from the hops and the tunnels, and publishes its changes. Until a client first
-// reads the table, it keeps no entry, and the hops record no change. See docs/forwarding.md.
+// reads the table of a router without a switch, it keeps no entry, and the hops record no change. See
+// docs/forwarding.md.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -43,6 +44,7 @@ class ForwardingTable {
     TimePoint deadline;
   };
 
+  void start_publishing();
   void publish_changes();
   void publish_prefixes();
   // Returns whether the tunnel's packets have moved from one path to another.

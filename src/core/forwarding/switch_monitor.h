@@ -20,6 +20,8 @@ class SwitchMonitor {
   // Follows each change of either version.
   void record_versions(std::uint64_t table_version, std::uint64_t acknowledged_version);
 
+  [[nodiscard]] bool has_switch() const { return switch_.has_value(); }
+
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   void fill_status(StatusView& status) const;

@@ -62,6 +62,7 @@ class Signaling {
 
   // Forwarding calls. Only the Resv of a Path with `awaits_forwarder` is held.
   void set_forwarder_state(ForwarderState state) { forwarder_state_ = state; }
+  [[nodiscard]] ForwarderState get_forwarder_state() const { return forwarder_state_; }
   [[nodiscard]] std::vector<HeldResv> take_held_resvs() { return std::exchange(held_resvs_, {}); }
   // Has no effect if the hop has ended. The caller then calls resume_waiting_hops.
   void release_resv(HeldResv resv);

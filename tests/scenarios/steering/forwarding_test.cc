@@ -309,6 +309,22 @@ TEST_F(Forwarding, RouterExpectsItsForwarderAfterACrashUntilTheSwitchIsRemoved) 
   EXPECT_EQ(get_status("b").switch_error, std::nullopt);
 }
 
+TEST_F(Forwarding, MoveJustAfterACrashWaitsForTheForwarder) {
+  allow_violations("switch_unverified");
+  start_network(make_diamond());
+  std::ignore = get_entries("c");
+  report_switch("c");
+  add_tunnel("a/video", video);
+  std::ignore = get_entries("a");
+  EXPECT_EQ(get_outcome(run_command("a", AcknowledgeForwarding{get_status("a").boot_id, 0})), "ok");
+  restart_router("c");
+  wait_for_convergence();
+  submit_command("b", SetDrain{{DrainKind::kRouter, "b"}, true});
+  run_for(3s);
+  EXPECT_THAT(get_path("a/video"), ElementsAre("ac", "cd"));
+  EXPECT_EQ(get_status("c").counters.at("forwarder_timeouts"), 1);
+}
+
 TEST_F(Forwarding, SwitchThatLacksAChangeIsUnverifiedBeforeTheNextReportIsDue) {
   allow_violations("switch_unverified");
   start_diamond({1ms, 4s, 1ms, 1ms});
