@@ -32,6 +32,7 @@ struct ModelSetup {
   SetupKind kind = SetupKind::kRestoration;
   // A client's request, from NetworkModel::resolve_request. It replaces the saved one once it has a path.
   const ModelTunnel* request = nullptr;
+  bool keeps_standby = false;  // A restore that needs a pair.
 };
 
 class HeadEndModel {
@@ -106,7 +107,7 @@ class HeadEndModel {
   bool signal_path(const ModelSetup& setup, std::span<const EdgeIndex> edges, bool may_preempt = false);
   bool signal_paths(const ModelSetup& setup, std::span<const EdgeIndex> edges,
                     std::span<const EdgeIndex> standby_edges, bool may_preempt = false);
-  bool build_standby(TunnelIndex index);
+  bool build_standby(TunnelIndex index, std::span<const EdgeIndex> suggestion = {});
   bool repair_tunnel(TunnelIndex index);
   bool restore_tunnel(TunnelIndex index);
   bool move_tunnel(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave = {});

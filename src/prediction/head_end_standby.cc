@@ -45,7 +45,7 @@ void HeadEndModel::release_lost_paths(TunnelIndex index, const std::function<boo
 // Only a decrease of a tunnel that already lacks its standby needs none.
 bool HeadEndModel::needs_pair(const ModelSetup& setup) const {
   if (setup.kind != SetupKind::kRequest || !get_request(setup).is_protected()) {
-    return false;
+    return setup.keeps_standby;
   }
   const ModelTunnel& tunnel = model_.get_tunnels()[setup.index];
   TunnelSpec spec = get_request(setup).view->spec;
@@ -64,8 +64,15 @@ bool HeadEndModel::set_up_pair(const ModelSetup& setup, AdmissionLevel level) {
          signal_paths(setup, pair->active.edges, pair->standby.edges, level == AdmissionLevel::kPreempt);
 }
 
-bool HeadEndModel::build_standby(TunnelIndex index) {
-  return set_up_pair({index, SetupKind::kStandbyBuild}, AdmissionLevel::kUnreservedOnly);
+bool HeadEndModel::build_standby(TunnelIndex index, std::span<const EdgeIndex> suggestion) {
+  const ModelSetup setup{index, SetupKind::kStandbyBuild};
+  const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  ModelQuery query(model_, index);
+  return (!suggestion.empty() &&
+          !check_path(view_, complete_query(query, setup, AdmissionLevel::kUnreservedOnly), suggestion) &&
+          assess_diversity(model_.get_graph(), tunnel.edges, suggestion) == Diversity::kNode &&
+          signal_paths(setup, tunnel.edges, suggestion)) ||
+         set_up_pair(setup, AdmissionLevel::kUnreservedOnly);
 }
 
 std::optional<ProtectedPair> HeadEndModel::choose_pair(

@@ -298,7 +298,12 @@ bool RequestModel::handle_saved_tunnel(TunnelIndex index) {
                                                 std::bind_front(&NetworkModel::is_congested, &model_));
   };
   const bool is_down = tunnel.edges.empty();
-  if (!is_down && !tunnel.lacks_standby() && !head_ends_.is_on_drain(index) && !is_congested() &&
+  if (const auto suggestion = run_->suggested_standby_paths.find(index);
+      !is_down && suggestion != run_->suggested_standby_paths.end()) {
+    head_ends_.build_standby(index, run_->suggested_standby_paths.extract(suggestion).mapped());
+  }
+  const bool needs_standby = tunnel.lacks_standby() && !run_->held_standbys.contains(index);
+  if (!is_down && !needs_standby && !head_ends_.is_on_drain(index) && !is_congested() &&
       !run_->unoptimized_tunnels.contains(index)) {
     return true;
   }
@@ -309,13 +314,17 @@ bool RequestModel::handle_saved_tunnel(TunnelIndex index) {
   if (is_down) {
     marginless_tunnels_.insert(index);
     const auto suggestion = run_->suggested_paths.extract(index);
-    return (suggestion && head_ends_.signal_suggestion({index}, suggestion.mapped())) ||
-           head_ends_.restore_tunnel(index);
+    const bool is_up = (suggestion && head_ends_.signal_suggestion({index}, suggestion.mapped())) ||
+                       head_ends_.restore_tunnel(index);
+    if (is_up && tunnel.is_protected()) {
+      run_->schedule.schedule_review(index);
+    }
+    return is_up;
   }
   if (head_ends_.is_on_drain(index) && head_ends_.move_tunnel(index, SetupKind::kDrainMove)) {
     return true;
   }
-  if (tunnel.lacks_standby()) {
+  if (needs_standby) {
     return head_ends_.build_standby(index);
   }
   if (head_ends_.is_on_drain(index)) {
@@ -334,6 +343,10 @@ std::optional<Reply> RequestModel::start_request(TunnelIndex index, PendingReque
     return preview_pair(index, *preview);
   }
   if (const auto* put = std::get_if<PutTunnel>(&command)) {
+    if (put->restore && put->restore->hold_down &&
+        put->expected_revision != (tunnel.is_saved ? tunnel.view->revision : kNoRevision)) {
+      return make_error(ErrorCode::kRevisionMismatch, "the tunnel has changed since it was read");
+    }
     return tunnel.is_saved && tunnel.view->spec == put->spec
                ? repeat_request(index, put->restore.value_or(RestoreOptions()))
                : start_change(index, *put, pending);
@@ -355,11 +368,29 @@ Reply RequestModel::repeat_request(TunnelIndex index, const RestoreOptions& rest
     run_->held_tunnels.erase(index);
     if (tunnel.edges.empty()) {
       run_->suggested_paths[index] = std::move(edges);
+    } else if (!edges.empty() && edges == tunnel.standby_edges) {
+      head_ends_.set_path(index, edges, tunnel.edges);
     } else if (edges != tunnel.edges) {
       head_ends_.signal_suggestion({index, SetupKind::kReturnMove}, edges);
     }
+  } else if (!restore.hold_down_standby.value_or(false)) {
+    return TunnelResult{make_view(index)};
   }
+  restore_standby(index, restore);
   return TunnelResult{make_view(index)};
+}
+
+void RequestModel::restore_standby(TunnelIndex index, const RestoreOptions& restore) {
+  const ModelTunnel& tunnel = get_tunnel(index);
+  run_->held_standbys.erase(index);
+  run_->suggested_standby_paths.erase(index);
+  if (restore.hold_down_standby.value_or(false) && !tunnel.edges.empty()) {
+    run_->held_standbys.insert(index);
+    head_ends_.set_path(index, tunnel.edges);
+  } else if (restore.standby_path && tunnel.is_protected()) {
+    run_->suggested_standby_paths[index] =
+        model_.resolve_path(make_router_id(tunnel.view->head_end), *restore.standby_path);
+  }
 }
 
 std::optional<Reply> RequestModel::start_change(TunnelIndex index, const PutTunnel& put,
@@ -402,7 +433,9 @@ std::optional<Reply> RequestModel::search_path(TunnelIndex index, const PendingR
   const ModelTunnel& tunnel = get_tunnel(index);
   const bool was_saved = tunnel.is_saved;
   const ModelTunnel request = model_.resolve_request(index, *pending.view);
-  const ModelSetup setup{index, restore ? SetupKind::kBackupRequest : SetupKind::kRequest, &request};
+  const bool requires_free_path = restore && restore->requires_free_path.value_or(false);
+  const ModelSetup setup{index, restore ? SetupKind::kBackupRequest : SetupKind::kRequest, &request,
+                         requires_free_path && restore->standby_path && !tunnel.standby_edges.empty()};
   const Phase phase = get_phase(request, restore.has_value());
   const bool asks_owners =
       phase == Phase::kDeadline || (phase == Phase::kPreemption && spec.priority < kLowestPriority);
@@ -418,20 +451,23 @@ std::optional<Reply> RequestModel::search_path(TunnelIndex index, const PendingR
                       : std::vector<EdgeIndex>();
   if (head_ends_.signal_suggestion(setup, suggestion, /*allows_drained=*/has_backup_path) ||
       head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly) ||
-      (phase != Phase::kUnreserved && spec.priority < kLowestPriority &&
+      (phase != Phase::kUnreserved && spec.priority < kLowestPriority && !requires_free_path &&
        head_ends_.set_up_path(setup, AdmissionLevel::kPreempt))) {
     if (!may_keep_path || tunnel.edges != old_edges) {
       run_->admitted_tunnels.push_back(index);
     }
   } else if (phase != Phase::kDeadline) {
     return std::nullopt;
-  } else if (Reason reason = explain_failure(setup); restore) {
+  } else if (Reason reason = explain_failure(setup, requires_free_path); restore && !requires_free_path) {
     pending.view->reason = std::move(reason);
     head_ends_.replace_request(index, *pending.view);
   } else {
     return tl::unexpected(CommandError{ErrorCode::kRefused, reason.message, reason});
   }
   run_->held_tunnels.erase(index);
+  if (restore) {
+    restore_standby(index, *restore);
+  }
   return make_result(index, was_saved);
 }
 
@@ -479,6 +515,10 @@ TunnelView RequestModel::make_view(TunnelIndex index) {
   view.is_up = !tunnel.edges.empty();
   view.path = model_.list_link_names(tunnel.edges);
   view.standby_path = model_.list_link_names(tunnel.standby_edges);
+  view.standby_reason.reset();
+  if (tunnel.lacks_standby()) {
+    view.standby_reason = Reason{ReasonCode::kInsufficientBandwidth, "no diverse path has the bandwidth"};
+  }
   if (view.is_up) {
     view.reason.reset();
   } else if (!view.reason && !run_->held_tunnels.contains(index)) {
@@ -488,7 +528,7 @@ TunnelView RequestModel::make_view(TunnelIndex index) {
   return view;
 }
 
-Reason RequestModel::explain_failure(const ModelSetup& setup) {
+Reason RequestModel::explain_failure(const ModelSetup& setup, bool requires_free_path) {
   const ModelTunnel& request = setup.request != nullptr ? *setup.request : get_tunnel(setup.index);
   if (!is_nominal()) {
     return {};
@@ -498,8 +538,9 @@ Reason RequestModel::explain_failure(const ModelSetup& setup) {
             fmt::format("the database has no router {}", request.view->spec.tail_end)};
   }
   ModelQuery query(model_, setup.index, request);
-  head_ends_.complete_query(query, setup, AdmissionLevel::kPreempt);
-  if (request.is_protected() && setup.kind == SetupKind::kRequest) {
+  head_ends_.complete_query(query, setup,
+                            requires_free_path ? AdmissionLevel::kUnreservedOnly : AdmissionLevel::kPreempt);
+  if (request.is_protected() && (setup.kind == SetupKind::kRequest || setup.keeps_standby)) {
     return explain_missing_pair(
         head_ends_.get_finder(), head_ends_.get_view(), query.get(),
         [this](EdgeIndex /*edge*/, GroupId srlg) { return find_srlg_name(state_, srlg); });

@@ -34,7 +34,7 @@ class RequestModel {
   void add_effort(std::uint64_t effort) { head_ends_.add_effort(effort); }
 
   // Answers concurrent requests, each for another tunnel: PutTunnel, DeleteTunnel, and PreviewTunnel with a
-  // partner. Revisions are not checked. Only the nominal run explains a refusal.
+  // partner. Only the revision of a hold is checked. Only the nominal run explains a refusal.
   void answer_requests(std::span<RouterRequest* const> requests);
   // Runs until every tunnel that can return has returned.
   void wait_for_restorations();
@@ -87,10 +87,11 @@ class RequestModel {
   std::optional<Reply> search_path(TunnelIndex index, const PendingRequest& pending);
 
   Reply repeat_request(TunnelIndex index, const RestoreOptions& restore);
+  void restore_standby(TunnelIndex index, const RestoreOptions& restore);
   Reply preview_pair(TunnelIndex index, const PreviewTunnel& preview);
   Reply make_result(TunnelIndex index, bool was_saved);
   TunnelView make_view(TunnelIndex index);
-  Reason explain_failure(const ModelSetup& setup);
+  Reason explain_failure(const ModelSetup& setup, bool requires_free_path = false);
   void record_victim_margins();
   void record_margin(TunnelIndex index, AdmissionLevel level);
 
@@ -124,8 +125,10 @@ class RequestModel {
     std::set<TunnelIndex> lagging_tunnels;
     std::set<TunnelIndex> awaited_tunnels;  // They do not lag.
     std::set<TunnelIndex> held_tunnels;
+    std::set<TunnelIndex> held_standbys;
     std::set<TunnelIndex> unoptimized_tunnels;
     std::map<TunnelIndex, std::vector<EdgeIndex>> suggested_paths;  // Of down tunnels.
+    std::map<TunnelIndex, std::vector<EdgeIndex>> suggested_standby_paths;
     std::map<TunnelIndex, Reason> down_reasons;
   };
   std::unique_ptr<Run> run_;

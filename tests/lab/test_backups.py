@@ -185,7 +185,7 @@ def test_restore_releases_a_tunnel_that_was_down_in_the_backup(create_lab, tmp_p
     wait_until(lambda: get_paths(lab)["waiting"])
 
 
-def test_restore_swaps_tunnels_that_hold_each_others_paths(create_lab, tmp_path):
+def test_restore_swaps_working_tunnels_only_with_consent(create_lab, tmp_path):
     """Only `first` has room for a/extra, and only beside a/small."""
     lab = create_lab(make_topology([make_link("a", "b", name="first"), make_link("b", "c"),
                                     make_link("a", "b", name="second", capacity_mbps=8000)]))
@@ -197,7 +197,11 @@ def test_restore_swaps_tunnels_that_hold_each_others_paths(create_lab, tmp_path)
         lab.run("tunnel", "delete", f"a/{name}")
     restore_tunnel(lab, "small", 6000, ["second"])
     restore_tunnel(lab, "large", 8000, ["first"])
-    assert lab.run_json("apply", tmp_path / "backup")["down"] == 0
+    before = {name: lab.fetch("a", f"tunnels/{name}") for name in ("small", "large")}
+    result = lab.run_json("apply", tmp_path / "backup", expected_status=1)
+    assert [change["name"] for change in result["changes"] if "down_reason" in change] == ["extra"]
+    assert {name: lab.fetch("a", f"tunnels/{name}") for name in before} == before
+    assert lab.run_json("apply", tmp_path / "backup", "--return-to-paths")["down"] == 0
     assert get_paths(lab) == expected_paths
 
 

@@ -169,20 +169,28 @@ ChangeResults execute_dry_run(Application& application, const ChangeJob& job,
   return predict_changes(job, reported, std::move(options), unanswered);
 }
 
-// Returns whether a row or a deletion has failed, or a tunnel that was up in the backup is down or has failed
-// to return to its path.
+// Returns whether a row or a deletion has failed, or a tunnel that was up in the backup is down, lacks its
+// standby, or has failed to return to its paths.
 bool report_failures(const ApplyOptions& options, const ChangePlan& plan, const ChangeResults& results) {
   const std::size_t lost_count = list_lost_rows(plan, options.changes, results).size();
   if (lost_count > 0) {
     print_error_line(fmt::format("pomona: {} of the tunnels that were up in the backup {} down", lost_count,
                                  options.is_dry_run ? "may stay" : "stayed"));
   }
+  if (lost_count > 0 && !options.changes.returns_to_paths) {
+    print_error_line(
+        "pomona: if working tunnels must swap paths to make room, --return-to-paths allows that");
+  }
+  if (!results.standby_reasons.empty()) {
+    print_error_line(fmt::format("pomona: {} of the tunnels that had a standby path in the backup {} none",
+                                 results.standby_reasons.size(), options.is_dry_run ? "may get" : "have"));
+  }
   if (const std::vector<TunnelName>& names = results.off_path_tunnels; !names.empty()) {
     print_error_line(fmt::format("pomona: {} tunnels did not return to their paths, such as {}/{}",
                                  names.size(), names.front().head_end, names.front().name));
   }
-  return lost_count > 0 || !results.off_path_tunnels.empty() || !results.row_errors.empty() ||
-         !results.deletion_errors.empty();
+  return lost_count > 0 || !results.standby_reasons.empty() || !results.off_path_tunnels.empty() ||
+         !results.row_errors.empty() || !results.deletion_errors.empty();
 }
 
 ExitStatus run_apply(Application& application, ApplyOptions options) {
@@ -282,7 +290,7 @@ void add_apply_commands(Application& application) {
     command
         .add_flag(
             "--return-to-paths", options->changes.returns_to_paths,
-            "Move every tunnel to its path in the backup. Tunnels that must swap paths are down for 2 s")
+            "Move every tunnel to its paths in the backup. Tunnels that must swap paths go down briefly")
         ->excludes("--dry-run");
     command.add_flag("--prune", options->changes.prunes, "First delete every tunnel that FILE lacks");
     command.add_flag("--yes", options->is_confirmed, "Do not ask before --prune deletes");

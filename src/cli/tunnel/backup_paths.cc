@@ -1,317 +1,284 @@
 #include "cli/tunnel/backup_paths.h"
 
+#include <ranges>
+
 #include "cli/tunnel/change_requests.h"
-#include "cli/tunnel/diversity_groups.h"
-#include "cli/tunnel/release_plan.h"
-#include "cli/tunnel/restore_rounds.h"
+#include "cli/tunnel/restore_holds.h"
 
 namespace pomona {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 // A head-end learns of released bandwidth within two pacing intervals.
-constexpr Duration kMaxTimeWithoutProgress = std::chrono::seconds(2);
-constexpr Duration kMaxWaitTime = std::chrono::seconds(20);
-constexpr int kMaxReleaseCount = 8;
+constexpr Duration kSettlingTime = std::chrono::seconds(2);
+// After so many rounds without progress, the tunnels that were asked to move are left as they are.
+constexpr int kMaxStalledRoundCount = 12;
+constexpr int kMaxStallCount = 4;
 
-// A saved tunnel that has the values of its row.
-struct RestoredTunnel {
-  std::size_t row_index = 0;
+std::vector<std::string> find_path_or_none(const TunnelPaths& paths, const TunnelName& name) {
+  const auto path = paths.find(name);
+  return path == paths.end() ? std::vector<std::string>() : path->second;
+}
+
+struct RestoredRow {
+  std::size_t index = 0;
   TunnelName name;
-  const std::vector<std::string>* backup_path = nullptr;  // Null if the tunnel was down in the backup.
-  TunnelView view;
-
-  [[nodiscard]] bool is_lost() const { return backup_path != nullptr && !view.is_up; }
-  [[nodiscard]] bool is_off_path() const {
-    return backup_path != nullptr && view.is_up && view.path != *backup_path;
-  }
-};
-
-// A tunnel that is down or off its path, and whose path in the backup is up.
-struct StrayTunnel {
-  const RestoredTunnel* tunnel = nullptr;
-  std::vector<const LinkView*> present_links;
-  std::vector<const LinkView*> backup_links;
-  bool is_visited = false;
-};
-
-// Finds the tunnels whose return to their own paths lets a down tunnel take its path.
-class BlockerFinder {
- public:
-  BlockerFinder(std::span<const RestoredTunnel> tunnels, const LinksByRouter& links,
-                const DiversityGroups& groups)
-      : groups_(groups) {
-    for (const RestoredTunnel& tunnel : tunnels) {
-      if (tunnel.backup_path != nullptr && tunnel.view.path != *tunnel.backup_path) {
-        add_tunnel({&tunnel, resolve_live_path(links, tunnel.name.head_end, tunnel.view.path),
-                    resolve_live_path(links, tunnel.name.head_end, *tunnel.backup_path)});
-      }
-    }
-  }
-
-  // Includes the tunnels that block a blocker.
-  std::vector<const RestoredTunnel*> list_blockers() {
-    std::vector<const StrayTunnel*> pending;
-    for (const auto& [name, stray] : strays_) {
-      if (!stray.tunnel->view.is_up) {
-        pending.push_back(&stray);
-      }
-    }
-    std::vector<const RestoredTunnel*> blockers;
-    while (!pending.empty()) {
-      const std::vector<StrayTunnel*> direct_blockers = list_direct_blockers(*pending.back());
-      pending.pop_back();
-      for (StrayTunnel* blocker : direct_blockers) {
-        if (!std::exchange(blocker->is_visited, true)) {
-          blockers.push_back(pending.emplace_back(blocker)->tunnel);
-        }
-      }
-    }
-    return blockers;
-  }
-
- private:
-  struct Occupants {
-    std::vector<StrayTunnel*> tunnels;
-    Mbps bandwidth_mbps = 0;
-  };
-
-  void add_tunnel(StrayTunnel tunnel) {
-    if (tunnel.backup_links.empty() ||
-        (tunnel.tunnel->view.is_up && std::ranges::any_of(tunnel.backup_links, &LinkView::is_drained))) {
-      return;
-    }
-    StrayTunnel& stray = strays_[tunnel.tunnel->name];
-    stray = std::move(tunnel);
-    for (const LinkView* link : stray.present_links) {
-      if (std::ranges::count(stray.backup_links, link) == 0) {
-        occupants_[link].tunnels.push_back(&stray);
-        occupants_[link].bandwidth_mbps += stray.tunnel->view.spec.bandwidth_mbps;
-      }
-    }
-  }
-
-  // The result is empty if a link would lack room even without them.
-  std::vector<StrayTunnel*> list_direct_blockers(const StrayTunnel& blocked) {
-    std::vector<StrayTunnel*> blockers;
-    for (const LinkView* link : blocked.backup_links) {
-      const Mbps missing_mbps =
-          blocked.tunnel->view.spec.bandwidth_mbps + link->reserved_mbps - link->reservable_mbps;
-      if (missing_mbps <= 0 || std::ranges::count(blocked.present_links, link) > 0) {
-        continue;
-      }
-      const Occupants& occupants = occupants_[link];
-      if (occupants.bandwidth_mbps < missing_mbps) {
-        return {};
-      }
-      std::ranges::copy(occupants.tunnels, std::back_inserter(blockers));
-    }
-    for (const TunnelName& name : groups_.partners.at(blocked.tunnel->name)) {
-      if (const auto partner = strays_.find(name);
-          partner != strays_.end() && shares_risk(partner->second.present_links, blocked.backup_links)) {
-        blockers.push_back(&partner->second);
-      }
-    }
-    return blockers;
-  }
-
-  const DiversityGroups& groups_;
-  std::map<TunnelName, StrayTunnel> strays_;
-  std::map<const LinkView*, Occupants> occupants_;  // Those that leave the link direction if they return.
+  RestoreGoal goal;
+  bool is_active = false;   // The last read shows the row's values, or the row may be written again.
+  bool is_missing = false;  // It lacks its values, or a path that it has in the backup.
+  // What any read has shown. A tunnel that has been on its path may leave it again, as for a shorter one.
+  bool has_been_up = false;
+  bool has_been_on_path = false;
+  bool has_been_on_standby_path = false;
+  bool has_been_swapped = false;
+  std::optional<Duration> move_time;  // Of the last request, if the tunnel was down.
 };
 
 class PathRestorer {
  public:
   PathRestorer(ChangeTarget& target, const ChangeJob& job, ChangeResults& results, RouterErrors& unanswered)
       : target_(target),
-        plan_(job.plan),
-        options_(job.options),
+        job_(job),
         results_(results),
         unanswered_(unanswered),
         routers_(list_answering_routers(job.network.links)),
-        groups_(find_diversity_groups(job.plan, {})) {}  // Only the rows' pairs are left.
+        holds_(target, tunnels_, unanswered) {
+    for (std::size_t index = 0; index < job.plan.rows.size(); ++index) {
+      const TunnelRequest& request = job.plan.rows[index].request;
+      const TunnelName name{request.head_end, request.name};
+      rows_[name] = {
+          index,
+          name,
+          {&request,
+           {find_path_or_none(job.options.paths, name), find_path_or_none(job.options.standby_paths, name)},
+           is_working(name, job.network, job.options)}};
+    }
+  }
 
-  // `must_wait` says that a down tunnel may come up without any request.
-  void restore_paths(bool must_wait) {
-    return_blockers(must_wait);
-    for (int count = 0; count < kMaxReleaseCount && may_need_release() && release_blockers(); ++count) {
-      return_blockers(/*must_wait=*/true);
+  // `must_wait` says that a missing path may come up without any request.
+  void restore_paths(const std::set<TunnelName>& held_tunnels, bool must_wait) {
+    holds_.adopt_holds(held_tunnels);
+    Duration change_time = target_.get_elapsed_time();
+    int stalled_round_count = 0;
+    for (int stall_count = 0; stall_count < kMaxStallCount; target_.sleep_for(kPollInterval)) {
+      const Duration read_time = target_.get_elapsed_time();
+      if (read_tunnels()) {
+        stalled_round_count = 0;
+        change_time = read_time;
+      }
+      const bool is_complete = std::ranges::none_of(std::views::values(rows_), [](const RestoredRow& row) {
+        return row.is_active && (row.is_missing || row.goal.must_return);
+      });
+      // A held tunnel may need further moves, which keep it from preempting.
+      if (is_complete && holds_.get_held_tunnels().empty()) {
+        break;
+      }
+      const ReleasePlan plan = make_plan();
+      if (plan.is_empty() && (is_complete || !must_wait || read_time >= change_time + kSettlingTime)) {
+        break;
+      }
+      execute_plan(plan);
+      if (plan.is_empty()) {
+        continue;
+      }
+      must_wait = true;
+      change_time = target_.get_elapsed_time();
+      if (++stalled_round_count > kMaxStalledRoundCount) {
+        for (const TunnelName& name : std::views::keys(plan.moves)) {
+          rows_.at(name).goal.may_move = false;
+        }
+        stalled_round_count = 0;
+        ++stall_count;
+      }
     }
-    if (!held_names_.empty()) {
-      send_requests(std::exchange(held_names_, {}), /*holds_down=*/false);
-      target_.sleep_for(kMaxTimeWithoutProgress);  // They may find other paths, or preempt.
-      read_tunnels();
+    end_holds();
+    results_.off_path_tunnels.clear();
+    for (const auto& [name, row] : rows_) {
+      if (row.is_active && row.goal.must_return && !row.is_missing) {
+        results_.off_path_tunnels.push_back(name);
+      }
     }
-    results_.off_path_tunnels = list_off_path_tunnels();
   }
 
  private:
-  [[nodiscard]] bool may_need_release() const {
-    return has_lost_tunnel() || !held_names_.empty() || !list_off_path_tunnels().empty();
+  [[nodiscard]] bool is_refused(const RestoredRow& row) const {
+    const auto error = results_.row_errors.find(row.index);
+    return error != results_.row_errors.end() && error->second.code == ErrorCode::kRefused;
   }
 
-  // Without ChangeOptions::returns_to_paths, any path serves. A tunnel that has been on its path may leave
-  // it again, as for a shorter one.
-  [[nodiscard]] std::vector<TunnelName> list_off_path_tunnels() const {
-    std::vector<TunnelName> names;
-    for (const RestoredTunnel& tunnel : tunnels_) {
-      if (options_.returns_to_paths && tunnel.is_off_path() && !on_path_rows_.contains(tunnel.row_index)) {
-        names.push_back(tunnel.name);
-      }
-    }
-    return names;
+  [[nodiscard]] std::uint64_t get_initial_revision(const TunnelName& name) const {
+    const auto tunnel = job_.network.tunnels.find(name);
+    return tunnel == job_.network.tunnels.end() ? kNoRevision : tunnel->second.revision;
   }
 
-  [[nodiscard]] bool has_lost_tunnel() const {
-    return std::ranges::any_of(tunnels_, &RestoredTunnel::is_lost);
-  }
-
-  [[nodiscard]] std::set<TunnelName> list_pending_returns() const {
-    std::set<TunnelName> names;
-    for (const RestoredTunnel& tunnel : tunnels_) {
-      if (returning_names_.contains(tunnel.name) && tunnel.is_off_path()) {
-        names.insert(tunnel.name);
-      }
-    }
-    return names;
-  }
-
-  // Moves tunnels make-before-break, until none is lost or has to return, or none moves.
-  void return_blockers(bool must_wait) {
-    const Duration deadline = target_.get_elapsed_time() + kMaxWaitTime;
-    Duration last_progress = target_.get_elapsed_time();
-    std::map<std::size_t, std::vector<std::string>> last_paths;
-    for (read_tunnels(); has_lost_tunnel() || !list_pending_returns().empty(); read_tunnels()) {
-      for (const RestoredTunnel& tunnel : tunnels_) {
-        if (std::exchange(last_paths[tunnel.row_index], tunnel.view.path) != tunnel.view.path) {
-          last_progress = target_.get_elapsed_time();
-        }
-      }
-      read_links();
-      std::set<TunnelName> blockers = list_pending_returns();
-      for (const RestoredTunnel* blocker : BlockerFinder(tunnels_, state_.links, groups_).list_blockers()) {
-        blockers.insert(blocker->name);
-      }
-      must_wait = must_wait || !blockers.empty();
-      if (!must_wait ||
-          target_.get_elapsed_time() >= std::min(deadline, last_progress + kMaxTimeWithoutProgress)) {
-        return;
-      }
-      send_requests(held_names_, /*holds_down=*/true);
-      send_requests(blockers, /*holds_down=*/false);
-      target_.sleep_for(kPollInterval);
-    }
-  }
-
-  // Returns false if no release would let a lost tunnel take its path, or keep it. A tunnel that was up in
-  // the backup is taken down only after the others, and after it has failed to move make-before-break.
-  bool release_blockers() {
-    read_links();
-    std::set<TunnelName> restored;
-    for (const RestoredTunnel& tunnel : tunnels_) {
-      restored.insert(tunnel.name);
-    }
-    const ReleasePlan plan = plan_releases(state_, restored, options_.paths, list_off_path_tunnels());
-    if (plan.released.empty()) {
-      return false;
-    }
-    // Those that are still down would compete for the released bandwidth.
-    for (const RestoredTunnel& tunnel : tunnels_) {
-      if (tunnel.backup_path == nullptr && tunnel.view.path.empty()) {
-        held_names_.insert(tunnel.name);
-      }
-    }
-    send_requests(held_names_, /*holds_down=*/true);
-    std::set<TunnelName> down_in_backup;
-    std::ranges::set_difference(plan.released, plan.placed,
-                                std::inserter(down_in_backup, down_in_backup.end()));
-    if (down_in_backup.empty() && std::ranges::includes(returning_names_, plan.released)) {
-      send_requests(plan.placed, /*holds_down=*/true);
-      target_.sleep_for(kMaxTimeWithoutProgress);
-      send_requests(plan.placed, /*holds_down=*/false);
-    }
-    send_requests(down_in_backup, /*holds_down=*/true);
-    held_names_.merge(down_in_backup);
-    returning_names_.insert(plan.placed.begin(), plan.placed.end());
-    return true;
-  }
-
-  void read_links() {
+  // Returns whether a tunnel has been up, or on a path of the backup, for the first time.
+  bool read_tunnels() {
     std::erase_if(routers_, [&](const std::string& router) { return unanswered_.contains(router); });
-    state_.links = target_.read_links(routers_, unanswered_);
-  }
-
-  // Also updates `results_.down_reasons`.
-  void read_tunnels() {
-    std::set<std::string> head_ends;
-    for (const TunnelRow& row : plan_.rows) {
-      if (!unanswered_.contains(row.request.head_end) && !head_ends.contains(row.request.head_end) &&
-          std::ranges::count(routers_, row.request.head_end) > 0) {
-        head_ends.insert(row.request.head_end);
-      }
-    }
-    state_.tunnels.clear();
-    for (TunnelView& view : target_.read_tunnels({head_ends.begin(), head_ends.end()}, unanswered_)) {
-      TunnelName name{view.head_end, view.name};
-      state_.tunnels.emplace(std::move(name), std::move(view));
-    }
     tunnels_.clear();
-    for (std::size_t index = 0; index < plan_.rows.size(); ++index) {
-      const TunnelRequest& request = plan_.rows[index].request;
-      const auto saved = state_.tunnels.find({request.head_end, request.name});
-      if (saved != state_.tunnels.end() && saved->second.spec == request.spec &&
-          !results_.row_errors.contains(index)) {
-        const auto path = options_.paths.find(saved->first);
-        record_state(tunnels_.emplace_back(RestoredTunnel{
-            index, saved->first, path == options_.paths.end() ? nullptr : &path->second, saved->second}));
+    for (TunnelView& view : target_.read_tunnels(routers_, unanswered_)) {
+      TunnelName name{view.head_end, view.name};
+      tunnels_.emplace(std::move(name), std::move(view));
+    }
+    bool has_progress = false;
+    for (auto& [name, row] : rows_) {
+      const auto saved = tunnels_.find(name);
+      const TunnelView* view = saved == tunnels_.end() ? nullptr : &saved->second;
+      row.goal.is_saved = view != nullptr;
+      row.goal.may_swap = false;
+      if (results_.row_errors.contains(row.index)) {
+        row.is_active = is_refused(row) && !unanswered_.contains(name.head_end) &&
+                        (view != nullptr ? view->revision : kNoRevision) == get_initial_revision(name);
+        row.is_missing = !row.goal.routes.path.empty();
+      } else if ((row.is_active = view != nullptr && !needs_new_lsp(view->spec, row.goal.request->spec))) {
+        has_progress |= record_state(row, *view);
       }
     }
+    return has_progress;
   }
 
-  void record_state(const RestoredTunnel& tunnel) {
-    if (tunnel.view.is_up && !tunnel.is_off_path()) {
-      on_path_rows_.insert(tunnel.row_index);
+  bool record_state(RestoredRow& row, const TunnelView& view) {
+    const TunnelRoutes& routes = row.goal.routes;
+    const auto previous = std::tuple(row.has_been_up, row.has_been_on_path, row.has_been_on_standby_path);
+    row.has_been_up |= view.is_up;
+    row.has_been_on_path |= routes.path.empty() || view.path == routes.path;
+    row.has_been_on_standby_path |= routes.standby_path.empty() || view.standby_path == routes.standby_path;
+    const bool lacks_standby = view.is_up && view.standby_path.empty() && !routes.standby_path.empty();
+    row.is_missing = lacks_standby || (!view.is_up && !routes.path.empty());
+    row.goal.must_return =
+        job_.options.returns_to_paths && !(row.has_been_on_path && row.has_been_on_standby_path);
+    row.goal.may_swap = view.is_up && view.spec == row.goal.request->spec && !row.has_been_swapped &&
+                        (job_.options.returns_to_paths || !row.goal.is_working);
+    if (view.is_up) {
+      results_.down_reasons.erase(row.index);
+    } else if (row.is_missing || row.has_been_up) {
+      results_.down_reasons[row.index] = view.reason.value_or(Reason{}).message;
     }
-    if (tunnel.view.is_up) {
-      results_.down_reasons.erase(tunnel.row_index);
-      up_rows_.insert(tunnel.row_index);
-    } else if (tunnel.is_lost() || up_rows_.contains(tunnel.row_index)) {
-      results_.down_reasons[tunnel.row_index] = tunnel.view.reason.value_or(Reason{}).message;
+    if (lacks_standby) {
+      results_.standby_reasons[row.index] = view.standby_reason.value_or(Reason{}).message;
+    } else {
+      results_.standby_reasons.erase(row.index);
     }
+    return previous != std::tuple(row.has_been_up, row.has_been_on_path, row.has_been_on_standby_path);
   }
 
-  // Holds the tunnels down, or else asks them to take their paths. The next read shows the result.
-  void send_requests(const std::set<TunnelName>& names, bool holds_down) {
-    std::vector<RouterRequest> requests;
-    for (const RestoredTunnel& tunnel : tunnels_) {
-      if (names.contains(tunnel.name)) {
-        PutTunnel request = make_write_request(plan_,
-                                               {.row_index = tunnel.row_index,
-                                                .expected_revision = tunnel.view.revision,
-                                                .holds_down = holds_down},
-                                               options_);
-        request.restore.value().moves_unchanged = !holds_down;
-        requests.push_back({tunnel.name.head_end, std::move(request)});
+  ReleasePlan make_plan() {
+    ReportedNetwork network{.links = target_.read_links(routers_, unanswered_)};
+    std::ranges::copy(std::views::values(tunnels_), std::back_inserter(network.tunnels));
+    std::vector<RestoreGoal> goals;
+    for (const auto& [name, row] : rows_) {
+      // Another client may have changed the description, the customer or the prefixes.
+      if (row.is_active && (is_refused(row) || tunnels_.at(name).spec == row.goal.request->spec)) {
+        goals.push_back(row.goal);
       }
     }
-    std::vector<RouterRequest*> pointers(requests.size());
-    std::ranges::transform(requests, pointers.begin(), [](RouterRequest& request) { return &request; });
+    return plan_releases(network, goals);
+  }
+
+  void execute_plan(ReleasePlan plan) {
+    const bool is_held = hold_competitors(plan);
+    if (!plan.released_tunnels.empty() || !plan.released_standbys.empty()) {
+      holds_.hold_paths(plan.released_tunnels, plan.released_standbys);
+    }
+    for (const TunnelName& name : std::views::keys(plan.swaps)) {
+      rows_.at(name).has_been_swapped = true;
+      rows_.at(name).move_time = target_.get_elapsed_time();
+    }
+    if (is_held && !plan.swaps.empty()) {
+      holds_.swap_paths(plan);
+    }
+    write_refused_rows(plan.moves);
+    // A request restarts the setup of a down tunnel, which may take longer than a round.
+    std::erase_if(plan.moves, [this](const auto& move) {
+      std::optional<Duration>& move_time = rows_.at(move.first).move_time;
+      if (tunnels_.at(move.first).is_up) {
+        return false;
+      }
+      const bool is_running = move_time && target_.get_elapsed_time() < *move_time + kSettlingTime;
+      move_time = is_running ? move_time : target_.get_elapsed_time();
+      return is_running;
+    });
+    holds_.move_paths(plan.moves);
+  }
+
+  // Renews the holds, and adds the missing paths that would take what the plan releases, or preempt with its
+  // help. Only a swap also delays the standbys that the backup has, and the paths that have just been lost.
+  bool hold_competitors(const ReleasePlan& plan) {
+    std::set<TunnelName> names;
+    std::set<TunnelName> standby_names;
+    const bool swaps = !plan.swaps.empty();
+    for (const auto& [name, view] : tunnels_) {
+      // An unconfirmed path keeps its reservation.
+      const std::optional<Reason>& reason = view.is_up ? view.standby_reason : view.reason;
+      if ((!swaps && !plan.frees_bandwidth) || plan.moves.contains(name) ||
+          (reason && reason->code == ReasonCode::kUnconfirmed)) {
+        continue;
+      }
+      const auto initial = job_.network.tunnels.find(name);
+      const bool is_new = initial == job_.network.tunnels.end();
+      if (!view.is_up && (swaps || is_new || !initial->second.is_up)) {
+        names.insert(name);
+      } else if (view.is_up && view.spec.protection == Protection::kStandby && view.standby_path.empty() &&
+                 (swaps || !job_.options.standby_paths.contains(name))) {
+        standby_names.insert(name);
+      }
+    }
+    return holds_.hold_paths(names, standby_names);
+  }
+
+  // Removes these rows from `moves`.
+  void write_refused_rows(std::map<TunnelName, TunnelRoutes>& moves) {
+    std::map<std::size_t, RouterRequest> requests;
+    std::erase_if(moves, [&](const auto& move) {
+      const RestoredRow& row = rows_.at(move.first);
+      const Submission submission{.row_index = row.index,
+                                  .expected_revision = get_initial_revision(row.name),
+                                  .mode = RestoreMode::kFreePathOnly};
+      return is_refused(row) &&
+             requests
+                 .emplace(row.index, RouterRequest{row.name.head_end,
+                                                   make_write_request(job_.plan, submission, job_.options)})
+                 .second;
+    });
+    std::vector<RouterRequest*> pointers;
+    for (RouterRequest& request : std::views::values(requests)) {
+      pointers.push_back(&request);
+    }
     target_.send_requests(pointers);
+    for (const auto& [index, request] : requests) {
+      if (request.reply) {
+        results_.row_errors.erase(index);
+      } else {
+        results_.row_errors[index] = {request.reply.error(), is_outcome_unknown(request.reply.error().code)};
+        rows_.at({request.head_end, job_.plan.rows[index].request.name}).goal.may_move = false;
+      }
+    }
+  }
+
+  void end_holds() {
+    std::map<TunnelName, TunnelRoutes> routes;
+    for (const TunnelName& name : holds_.get_held_standbys()) {
+      routes[name].standby_path = find_path_or_none(job_.options.standby_paths, name);
+    }
+    for (const TunnelName& name : holds_.get_held_tunnels()) {
+      if (const auto tunnel = tunnels_.find(name); tunnel != tunnels_.end() && !tunnel->second.is_up) {
+        routes[name] = rows_.contains(name) ? rows_.at(name).goal.routes : TunnelRoutes();
+      }
+    }
+    if (!routes.empty()) {
+      holds_.move_paths(routes);
+      target_.sleep_for(kSettlingTime);  // They may find other paths, or preempt.
+      read_tunnels();
+    }
   }
 
   ChangeTarget& target_;
-  const ChangePlan& plan_;
-  const ChangeOptions& options_;
+  const ChangeJob& job_;
   ChangeResults& results_;
   RouterErrors& unanswered_;
-  std::vector<std::string> routers_;  // Those that answer.
-  DiversityGroups groups_;
-  NetworkState state_;  // The tunnels of the rows' head-ends, and all links, as last read.
-  std::vector<RestoredTunnel> tunnels_;
-  std::set<std::size_t> up_rows_;         // Those that some read has shown up.
-  std::set<std::size_t> on_path_rows_;    // Those of them that some read has shown on their paths.
-  std::set<TunnelName> held_names_;       // Down in the backup, and held down until the end.
-  std::set<TunnelName> returning_names_;  // Those that a ReleasePlan has placed.
+  std::vector<std::string> routers_;          // Those that answer.
+  std::map<TunnelName, TunnelView> tunnels_;  // As last read.
+  std::map<TunnelName, RestoredRow> rows_;
+  RestoreHolds holds_;
 };
 
 bool has_unchanged_lost_tunnel(const ChangeJob& job) {
@@ -336,15 +303,18 @@ std::vector<std::size_t> list_lost_rows(const ChangePlan& plan, const ChangeOpti
   return row_indexes;
 }
 
-void return_blockers_to_paths(ChangeTarget& target, const ChangeJob& job, ChangeResults& results,
+void return_blockers_to_paths(ChangeTarget& target, const ChangeJob& job,
+                              const std::set<TunnelName>& held_tunnels, ChangeResults& results,
                               RouterErrors& unanswered) {
   if (job.options.paths.empty()) {
     return;
   }
-  // No reply has waited for the verdict on these tunnels.
-  const bool must_wait = !results.victims.empty() || has_unchanged_lost_tunnel(job);
-  if (must_wait || !results.down_reasons.empty() || job.options.returns_to_paths) {
-    PathRestorer(target, job, results, unanswered).restore_paths(must_wait);
+  // No reply has waited for the verdict on these paths.
+  const bool must_wait =
+      !results.victims.empty() || !job.options.standby_paths.empty() || has_unchanged_lost_tunnel(job);
+  if (must_wait || !held_tunnels.empty() || !results.down_reasons.empty() || !results.row_errors.empty() ||
+      job.options.returns_to_paths) {
+    PathRestorer(target, job, results, unanswered).restore_paths(held_tunnels, must_wait);
   }
 }
 

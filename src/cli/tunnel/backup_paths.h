@@ -10,11 +10,12 @@ namespace pomona {
 std::vector<std::size_t> list_lost_rows(const ChangePlan& plan, const ChangeOptions& options,
                                         const ChangeResults& results);
 
-// It follows the requests of the plan. While a tunnel that was up in the backup is down, this asks the
-// tunnels on its path to return to their own, and then takes down those that cannot (release_plan.h). With
-// ChangeOptions::returns_to_paths, it does so until every tunnel has been on its path. It updates
-// `results.down_reasons` and `results.off_path_tunnels`.
-void return_blockers_to_paths(ChangeTarget& target, const ChangeJob& job, ChangeResults& results,
+// It follows the requests of the plan. While a tunnel lacks a path or a standby that it had in the backup, or
+// its row is refused, this carries out the steps of plan_releases. With ChangeOptions::returns_to_paths, it
+// does so until every tunnel has been on its paths. It updates `results`, and ends the holds of
+// `held_tunnels`.
+void return_blockers_to_paths(ChangeTarget& target, const ChangeJob& job,
+                              const std::set<TunnelName>& held_tunnels, ChangeResults& results,
                               RouterErrors& unanswered);
 
 }  // namespace pomona

@@ -22,8 +22,10 @@ struct ChangeResults {
   std::map<std::size_t, ChangeError> row_errors;  // By row index.
   std::map<TunnelName, ChangeError> deletion_errors;
   std::map<std::size_t, std::string> down_reasons;  // By row index, for tunnels that are saved but down.
-  std::set<TunnelName> victims;                     // Preempted by the rows.
-  std::set<std::size_t> uncertain_rows;             // Of a dry run: the real run may give another verdict.
+  // By row index, for tunnels that are up without the standby path that they have in the backup.
+  std::map<std::size_t, std::string> standby_reasons;
+  std::set<TunnelName> victims;          // Preempted by the rows.
+  std::set<std::size_t> uncertain_rows;  // Of a dry run: the real run may give another verdict.
   // With ChangeOptions::returns_to_paths, the tunnels that are up, but have not returned to their paths.
   std::vector<TunnelName> off_path_tunnels;
 };

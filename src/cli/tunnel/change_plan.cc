@@ -142,6 +142,10 @@ std::optional<std::string> find_foreign_table_error(const TunnelRequestTable& ta
   return std::nullopt;
 }
 
+bool has_reserved_path(const TunnelView& tunnel) {
+  return tunnel.is_up || (tunnel.reason && tunnel.reason->code == ReasonCode::kUnconfirmed);
+}
+
 class ChangePlanner {
  public:
   ChangePlanner(const TunnelRequestTable& table, const NetworkState& network, const ChangeOptions& options)
@@ -178,6 +182,7 @@ class ChangePlanner {
       }
     }
     std::ranges::for_each(rows_, std::bind_front(&ChangePlanner::warn_of_deleted_partners, this));
+    assign_restore_modes();
     assign_rounds();
     resolve_prerequisites(changes_);
     inherit_priorities(changes_);
@@ -228,6 +233,35 @@ class ChangePlanner {
     return has_path ? ChangeStage::kTakePath : ChangeStage::kSearch;
   }
 
+  // The first write of a row must not take a working tunnel down, neither its own nor a victim.
+  void assign_restore_modes() {
+    if (!options_.is_backup) {
+      return;
+    }
+    Priority lowest_priority = 0;
+    for (const TunnelRow& row : rows_) {
+      if (is_working({row.request.head_end, row.request.name}, network_, options_)) {
+        lowest_priority =
+            std::max({lowest_priority, row.request.spec.priority, find_saved(row.request)->spec.priority});
+      }
+    }
+    const bool releases_bandwidth =
+        !plan_.deletions.empty() || std::ranges::any_of(changes_, &Change::is_saved);
+    for (const auto& [name, tunnel] : network_.tunnels) {
+      if (releases_bandwidth && !options_.paths.empty() && !has_reserved_path(tunnel) &&
+          tunnel.spec.priority < lowest_priority) {
+        plan_.held_tunnels.insert(name);
+      }
+    }
+    for (Change& change : changes_) {
+      const TunnelRequest& request = rows_[change.submission.row_index].request;
+      const bool is_own_working = is_working({request.head_end, request.name}, network_, options_);
+      if (needs_path(request, network_) && (is_own_working || request.spec.priority < lowest_priority)) {
+        change.submission.mode = RestoreMode::kFreePathOnly;
+      }
+    }
+  }
+
   void assign_rounds() {
     std::vector<Change*> changes;
     for (Change& change : changes_) {
@@ -245,6 +279,9 @@ class ChangePlanner {
       const TunnelName name{request.head_end, request.name};
       restores.push_back(
           {name, change->bandwidth_mbps, options_.paths.at(name), request.spec.constraints.diverse_from});
+      if (const auto standby = options_.standby_paths.find(name); standby != options_.standby_paths.end()) {
+        restores.back().standby_path = standby->second;
+      }
     }
     const std::vector<std::size_t> rounds = assign_restore_rounds(network_, plan_.deletions, restores);
     for (std::size_t index = 0; index < changes.size(); ++index) {
@@ -381,6 +418,12 @@ bool needs_path(TunnelRequest request, const NetworkState& network) {
     return true;
   }
   return needs_new_lsp(std::move(request.spec), saved->second.spec);
+}
+
+bool is_working(const TunnelName& name, const NetworkState& network, const ChangeOptions& options) {
+  const auto saved = network.tunnels.find(name);
+  return saved != network.tunnels.end() && has_reserved_path(saved->second) &&
+         (options.paths.empty() || options.paths.contains(name));
 }
 
 tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& table,

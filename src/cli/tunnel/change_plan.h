@@ -28,6 +28,13 @@ struct ChangeOptions {
   TunnelPaths standby_paths;
 };
 
+// How a row of a backup is written.
+enum class RestoreMode : std::uint8_t {
+  kAlwaysSave,    // It may preempt, and without a path the tunnel is saved as down.
+  kFreePathOnly,  // See RestoreOptions::requires_free_path.
+  kOrdinary,      // Like a row of a table: it may preempt, and is refused without a path.
+};
+
 struct Submission {
   std::size_t row_index = 0;
   // diverse_from must name an existing tunnel. So one tunnel of each cycle is first submitted without it.
@@ -35,6 +42,7 @@ struct Submission {
   // The revision that was read. The second write of a row expects the one that its first write returned.
   std::uint64_t expected_revision = kNoRevision;
   bool holds_down = false;  // The tunnel is saved without a path: see RestoreOptions::hold_down.
+  RestoreMode mode = RestoreMode::kAlwaysSave;
 
   bool operator==(const Submission&) const = default;
 };
@@ -45,6 +53,8 @@ struct ChangePlan {
   // The rows that equal their saved tunnels. A read hides a pending write, but a repeated write waits for it.
   std::vector<Submission> confirmations;
   std::vector<std::size_t> decreases;  // The rows that release bandwidth on their present paths.
+  // In a restore, the down tunnels that could preempt a working one with the help of released bandwidth.
+  std::set<TunnelName> held_tunnels;
   // A wave starts when the one before it has been answered.
   std::vector<std::vector<Submission>> waves;
   std::vector<std::string> warnings;
@@ -53,6 +63,10 @@ struct ChangePlan {
 // Returns false if `request` changes at most the description, the customer and the prefixes of a saved
 // tunnel.
 bool needs_path(TunnelRequest request, const NetworkState& network);
+
+// Returns whether the tunnel of a backup's row is up in `network` and was up in the backup, so that a restore
+// must not take it down. A backup without paths does not say which tunnels were down.
+bool is_working(const TunnelName& name, const NetworkState& network, const ChangeOptions& options);
 
 // A wave is small enough for a head-end to answer within its request timeout.
 inline constexpr std::size_t kMaxWaveSize = 2000;

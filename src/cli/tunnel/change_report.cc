@@ -68,7 +68,7 @@ Json describe_changes(const NetworkState& network, const ChangePlan& plan, const
     const bool is_new = existing == network.tunnels.end();
     const bool is_unchanged = !is_new && existing->second.spec == rows[index].request.spec;
     if (is_unchanged && !results.row_errors.contains(index) && !results.down_reasons.contains(index) &&
-        !results.uncertain_rows.contains(index)) {
+        !results.standby_reasons.contains(index) && !results.uncertain_rows.contains(index)) {
       ++counts["unchanged"];
       continue;
     }
@@ -77,6 +77,9 @@ Json describe_changes(const NetworkState& network, const ChangePlan& plan, const
     change["row"] = rows[index].row_number;
     if (const auto reason = results.down_reasons.find(index); reason != results.down_reasons.end()) {
       change["down_reason"] = reason->second;
+    }
+    if (const auto reason = results.standby_reasons.find(index); reason != results.standby_reasons.end()) {
+      change["standby_reason"] = reason->second;
     }
     if (results.uncertain_rows.contains(index)) {
       change["uncertain"] = true;
@@ -90,6 +93,7 @@ Json describe_changes(const NetworkState& network, const ChangePlan& plan, const
   }
   Json document = counts;
   document.update({{"down", results.down_reasons.size()},
+                   {"without_standby", results.standby_reasons.size()},
                    {"changes", std::move(changes)},
                    {"preempted", encode_json(std::vector(results.victims.begin(), results.victims.end()))}});
   return document;
@@ -111,14 +115,17 @@ void print_changes(const Json& document) {
                             {"NAME", "/name"},
                             {"DETAILS", "/details"}});
   }
-  Json down_rows = Json::array();
-  std::ranges::copy_if(document["changes"], std::back_inserter(down_rows),
-                       [](const Json& change) { return change.contains("down_reason"); });
-  print_first_rows(down_rows,
+  const auto select_changes = [&](const char* key) {
+    Json rows = Json::array();
+    std::ranges::copy_if(document["changes"], std::back_inserter(rows),
+                         [key](const Json& change) { return change.contains(key); });
+    return rows;
+  };
+  print_first_rows(select_changes("down_reason"),
                    {{"HEAD-END", "/head_end"}, {"SAVED BUT DOWN", "/name"}, {"REASON", "/down_reason"}});
-  Json uncertain_rows = Json::array();
-  std::ranges::copy_if(document["changes"], std::back_inserter(uncertain_rows),
-                       [](const Json& change) { return change.contains("uncertain"); });
+  print_first_rows(select_changes("standby_reason"),
+                   {{"HEAD-END", "/head_end"}, {"WITHOUT STANDBY", "/name"}, {"REASON", "/standby_reason"}});
+  const Json uncertain_rows = select_changes("uncertain");
   print_first_rows(
       uncertain_rows,
       {{"UNCERTAIN ROW", "/row"}, {"HEAD-END", "/head_end"}, {"NAME", "/name"}, {"PREDICTED", "/outcome"}});

@@ -22,12 +22,15 @@ PutTunnel make_write_request(const ChangePlan& plan, const Submission& submissio
     request.spec.constraints.diverse_from.clear();
     request.spec.constraints.diversity = Diversity::kLink;
   }
-  if (options.is_backup) {
+  if (options.is_backup && submission.mode != RestoreMode::kOrdinary) {
     const auto path = options.paths.find({tunnel.head_end, tunnel.name});
     request.restore = path == options.paths.end() ? RestoreOptions() : RestoreOptions{path->second};
     if (const auto standby = options.standby_paths.find({tunnel.head_end, tunnel.name});
         standby != options.standby_paths.end()) {
       request.restore->standby_path = standby->second;
+    }
+    if (submission.mode == RestoreMode::kFreePathOnly) {
+      request.restore->requires_free_path = true;
     }
   }
   if (submission.holds_down) {

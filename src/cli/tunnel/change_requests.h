@@ -5,7 +5,7 @@
 
 namespace pomona {
 
-// The write of a backup's row is a restore, which the router saves even if the tunnel does not fit.
+// The write of a backup's row is a restore: see RestoreMode.
 PutTunnel make_write_request(const ChangePlan& plan, const Submission& submission,
                              const ChangeOptions& options);
 

@@ -5,6 +5,8 @@
 #include "cli/tunnel/backup_paths.h"
 #include "cli/tunnel/change_requests.h"
 #include "cli/tunnel/pair_feasibility.h"
+#include "cli/tunnel/refused_restores.h"
+#include "cli/tunnel/restore_holds.h"
 
 namespace pomona {
 namespace {
@@ -94,7 +96,21 @@ class ChangeSubmitter {
     repeat_unblocked_rows(groups);
   }
 
-  ChangeResults take_results() { return std::move(results_); }
+  // Returns whether it has written a row.
+  bool repeat_refused_restores() {
+    std::vector<std::vector<Submission>> waves = plan_.waves;
+    for (std::vector<Submission>& wave : waves) {
+      std::erase_if(wave, [this](const Submission& submission) {
+        return submission.mode != RestoreMode::kFreePathOnly || !can_repeat(submission.row_index) ||
+               submission.omits_partner;
+      });
+    }
+    choose_restore_modes(target_, job_, waves, results_);
+    repeat_waves(waves);
+    return !std::ranges::all_of(waves, &std::vector<Submission>::empty);
+  }
+
+  ChangeResults& get_results() { return results_; }
 
  private:
   [[nodiscard]] TunnelName get_tunnel_name(std::size_t row_index) const {
@@ -392,9 +408,16 @@ std::vector<TunnelName> list_preceding_tunnels(const ChangeJob& job,
 ChangeResults submit_changes(ChangeTarget& target, ChangeJob& job, RouterErrors& unanswered) {
   const ChangePlan& plan = job.plan;
   ChangeSubmitter submitter(target, job, unanswered);
-  const auto submit_wave = std::bind_front(&ChangeSubmitter::submit_wave, &submitter);
+  RestoreHolds holds(target, job.network.tunnels, unanswered);
+  const auto submit_wave = [&](std::span<const Submission> wave) {
+    holds.hold_paths(plan.held_tunnels, {});
+    submitter.submit_wave(wave);
+  };
   submit_in_waves(plan.confirmations, submit_wave);
-  submit_in_waves(plan.deletions, std::bind_front(&ChangeSubmitter::submit_deletions, &submitter));
+  submit_in_waves(plan.deletions, [&](std::span<const TunnelName> wave) {
+    holds.hold_paths(plan.held_tunnels, {});
+    submitter.submit_deletions(wave);
+  });
   const auto decreases_end = std::ranges::find_if(plan.waves, [&](const std::vector<Submission>& wave) {
     return !std::ranges::binary_search(plan.decreases, wave.front().row_index);
   });
@@ -403,10 +426,15 @@ ChangeResults submit_changes(ChangeTarget& target, ChangeJob& job, RouterErrors&
     target.wait_for_restorations(names);
   }
   std::for_each(decreases_end, plan.waves.end(), submit_wave);
-  submitter.repeat_blocked_rows();
-  ChangeResults results = submitter.take_results();
-  return_blockers_to_paths(target, job, results, unanswered);
-  return results;
+  if (!job.options.is_backup) {
+    submitter.repeat_blocked_rows();
+    return std::move(submitter.get_results());
+  }
+  return_blockers_to_paths(target, job, plan.held_tunnels, submitter.get_results(), unanswered);
+  if (submitter.repeat_refused_restores()) {
+    return_blockers_to_paths(target, job, {}, submitter.get_results(), unanswered);
+  }
+  return std::move(submitter.get_results());
 }
 
 }  // namespace pomona

@@ -74,7 +74,9 @@ void add_marginless_rows(const ChangeJob& job, RequestModel& model, const Router
     if (unanswered.contains(row.head_end)) {
       continue;
     }
-    if (results.row_errors.contains(index) || results.down_reasons.contains(index)) {
+    if (results.standby_reasons.contains(index)) {
+      results.uncertain_rows.insert(index);
+    } else if (results.row_errors.contains(index) || results.down_reasons.contains(index)) {
       if (!model.has_refusal_margin({.name = row.name, .head_end = row.head_end, .spec = row.spec})) {
         results.uncertain_rows.insert(index);
       }
@@ -130,6 +132,7 @@ ChangeResults predict_changes(const ChangeJob& job, const ReportedNetwork& repor
     ChangeResults other = execute_plan();
     add_differing_keys(results.row_errors, other.row_errors, results.uncertain_rows);
     add_differing_keys(results.down_reasons, other.down_reasons, results.uncertain_rows);
+    add_differing_keys(results.standby_reasons, other.standby_reasons, results.uncertain_rows);
     results.victims.merge(other.victims);
   }
   add_unawaited_victims(job, results);

@@ -1,264 +1,319 @@
 #include "cli/tunnel/release_plan.h"
 
-#include "cli/tunnel/diversity_groups.h"
-#include "cli/tunnel/present_paths.h"
-#include "cli/tunnel/restore_rounds.h"
-#include "core/paths/path_finder.h"
+#include "cli/tunnel/path_rearranger.h"
+#include "core/paths/path_check.h"
+#include "prediction/preemption_guard.h"
 
 namespace pomona {
 namespace {
 
-using LinkPath = std::vector<const LinkView*>;
-
-struct PlannedTunnel {
-  const TunnelView* view = nullptr;
-  LinkPath links;         // In the plan so far. Empty while the tunnel is down.
-  LinkPath backup_links;  // Empty unless the tunnel is off its path in the backup, and may take it.
-  bool is_down_in_backup = false;
-
-  [[nodiscard]] bool can_release() const {
-    return !links.empty() && (is_down_in_backup || (!backup_links.empty() && links != backup_links));
+std::vector<TunnelView> make_row_views(std::span<const RestoreGoal> goals) {
+  std::vector<TunnelView> views;
+  for (const RestoreGoal& goal : goals) {
+    views.push_back(
+        {.name = goal.request->name, .head_end = goal.request->head_end, .spec = goal.request->spec});
   }
-};
-
-// Returns `network` with only the tunnels that are off their paths in the backup, on those paths.
-NetworkState assume_backup_paths(const NetworkState& network, const TunnelPaths& backup_paths) {
-  NetworkState assumed{.links = network.links};
-  for (const auto& [name, view] : network.tunnels) {
-    if (const auto path = backup_paths.find(name);
-        path != backup_paths.end() && path->second != view.path &&
-        !resolve_live_path(network.links, name.head_end, path->second).empty()) {
-      TunnelView& moved = assumed.tunnels[name] = view;
-      moved.path = path->second;
-      moved.is_up = true;
-    }
-  }
-  return assumed;
+  return views;
 }
 
 class ReleasePlanner {
  public:
-  ReleasePlanner(const NetworkState& network, const std::set<TunnelName>& restored,
-                 const TunnelPaths& backup_paths)
-      : network_(network), groups_(find_diversity_groups({}, network)) {
-    const PresentPaths assumed_paths(assume_backup_paths(network, backup_paths));
-    for (const auto& [name, view] : network.tunnels) {
-      PlannedTunnel& tunnel = tunnels_[name];
-      tunnel = {.view = &view,
-                .links = resolve_live_path(network.links, name.head_end, view.path),
-                .is_down_in_backup = restored.contains(name) && !backup_paths.contains(name)};
-      if (restored.contains(name) && assumed_paths.meets_constraints({name.name, name.head_end, view.spec})) {
-        tunnel.backup_links = resolve_live_path(network.links, name.head_end, backup_paths.at(name));
-      }
-      if (view.is_up && std::ranges::any_of(tunnel.backup_links, &LinkView::is_drained)) {
-        tunnel.backup_links.clear();
-      }
-      for (const LinkView* link : tunnel.can_release() ? tunnel.links : LinkPath()) {
-        occupants_[link].push_back(&tunnel);
+  ReleasePlanner(const ReportedNetwork& network, std::span<const RestoreGoal> goals)
+      : row_views_(make_row_views(goals)),
+        model_(network, row_views_),
+        tunnels_(model_.get_tunnels().size()) {
+    for (std::size_t position = 0; position < goals.size(); ++position) {
+      const TunnelView& view = row_views_[position];
+      const TunnelIndex index = model_.find_tunnel(view.head_end, view.name).value();
+      // The model leaves out a tunnel through a router that did not answer.
+      if (get_tunnel(index).is_saved || !goals[position].is_saved) {
+        add_goal(index, goals[position], view);
       }
     }
-    for (auto& [link, occupants] : occupants_) {
-      std::ranges::stable_sort(occupants, std::greater(), [](const PlannedTunnel* tunnel) {
-        return std::tuple(tunnel->is_down_in_backup, tunnel->view->spec.priority,
-                          tunnel->view->spec.bandwidth_mbps);
-      });
+    std::ranges::stable_sort(
+        goal_indexes_, {}, [this](TunnelIndex index) { return tunnels_[index].request.view->spec.priority; });
+  }
+
+  ReleasePlan make_plan() {
+    ReleasePlan plan = make_next_steps(rearrange_safely(/*allows_swaps=*/false));
+    if (!plan.is_empty()) {
+      return plan;
+    }
+    PathRearranger rearranger = rearrange_safely(/*allows_swaps=*/true);
+    plan = make_next_steps(rearranger);
+    return plan.is_empty() ? make_swaps(rearranger) : plan;
+  }
+
+ private:
+  using Step = PathRearranger::Step;
+
+  [[nodiscard]] const ModelTunnel& get_tunnel(TunnelIndex index) const { return model_.get_tunnels()[index]; }
+
+  void add_goal(TunnelIndex index, const RestoreGoal& goal, const TunnelView& view) {
+    GoalTunnel& tunnel = tunnels_[index] = {&goal, model_.resolve_request(index, view)};
+    // Only a tunnel that is down, or a write, may enter a drained element.
+    const bool needs_setup = get_tunnel(index).edges.empty() || get_tunnel(index).view->spec != view.spec;
+    const auto resolve_path = [&](const std::vector<std::string>& path, bool allows_drained) {
+      std::vector<EdgeIndex> edges = model_.resolve_path(make_router_id(view.head_end), path);
+      if (edges.empty()) {
+        return edges;
+      }
+      ModelQuery query(model_, index, tunnel.request, tunnel.request.partners);
+      query.get().level = AdmissionLevel::kIgnoreBandwidth;
+      query.get().allows_drained = allows_drained;
+      query.get().allows_credited_drained = true;
+      return check_path(view_, query.get(), edges) ? std::vector<EdgeIndex>() : edges;
+    };
+    tunnel.backup = {resolve_path(goal.routes.path, needs_setup),
+                     resolve_path(goal.routes.standby_path, /*allows_drained=*/false),
+                     view.spec.bandwidth_mbps, true};
+    if (tunnel.is_up_in_backup()) {
+      goal_indexes_.push_back(index);
     }
   }
 
-  // With `respects_priorities`, no tunnel that was down in the backup is released for one of a lower
-  // priority.
-  void place_down_tunnels(bool respects_priorities) {
-    respects_priorities_ = respects_priorities;
-    std::vector<PlannedTunnel*> down_tunnels;
-    for (auto& [name, tunnel] : tunnels_) {
-      if (tunnel.view->path.empty() && !tunnel.backup_links.empty()) {
-        down_tunnels.push_back(&tunnel);
+  // Tunnels go before standby paths, and those before the returns that nothing depends on.
+  [[nodiscard]] PathRearranger rearrange_paths(bool allows_swaps) const {
+    PathRearranger rearranger(model_, tunnels_, allows_swaps);
+    for (const TunnelIndex index : goal_indexes_) {
+      if (const PathLayout& present = rearranger.get_layout(index);
+          present.edges.empty() || !present.has_row_values) {
+        const bool keeps_standby = !present.standby_edges.empty() && tunnels_[index].has_standby_in_backup();
+        rearranger.return_tunnel(
+            index, [&](const PathLayout& layout) { return layout.standby_edges.empty() != keeps_standby; });
       }
     }
-    std::ranges::stable_sort(down_tunnels, {},
-                             [](const PlannedTunnel* tunnel) { return tunnel->view->spec.priority; });
-    std::ranges::for_each(down_tunnels, std::bind_front(&ReleasePlanner::try_placement, this));
-  }
-
-  // Returns the tunnels that were down in the backup, are down in the plan, and have a path only by
-  // preemption.
-  [[nodiscard]] std::vector<TunnelName> list_preempting_tunnels() const {
-    const ReportedNetwork planned = make_planned_network();
-    const NetworkModel model(planned);
-    const BandwidthView view(model.get_graph());
-    PathFinder finder(model.get_graph(), RouterId{});
-    std::vector<TunnelName> names;
-    for (TunnelIndex index = 0; index < model.get_tunnels().size(); ++index) {
-      const ModelTunnel& tunnel = model.get_tunnels()[index];
-      if (!tunnel.edges.empty() || !tunnels_.at(tunnel.get_name()).is_down_in_backup ||
-          tunnel.head_end == kNoNode || tunnel.tail_end == kNoNode) {
-        continue;
-      }
-      ModelQuery query(model, index);
-      const auto has_path = [&](AdmissionLevel level) {
-        query.get().level = level;
-        return finder.find_path(view, query.get()).has_value();
-      };
-      if (has_path(AdmissionLevel::kPreempt) && !has_path(AdmissionLevel::kUnreservedOnly)) {
-        names.push_back(tunnel.get_name());
+    for (const TunnelIndex index : goal_indexes_) {
+      if (const PathLayout& present = rearranger.get_layout(index); !present.edges.empty() &&
+                                                                    present.standby_edges.empty() &&
+                                                                    tunnels_[index].has_standby_in_backup()) {
+        rearranger.return_tunnel(index,
+                                 [](const PathLayout& layout) { return !layout.standby_edges.empty(); });
       }
     }
-    return names;
+    for (const TunnelIndex index : goal_indexes_) {
+      if (tunnels_[index].goal->must_return) {
+        return_to_backup(rearranger, index);
+      }
+    }
+    return rearranger;
   }
 
-  // In the backup, their partners and the tunnels that they cannot preempt kept `names` down. This returns
-  // those to their paths.
-  void place_obstacles(std::span<const TunnelName> names) {
+  void return_to_backup(PathRearranger& rearranger, TunnelIndex index) const {
+    const PathLayout& backup = tunnels_[index].backup;
+    const auto count_returned_paths = [&](const PathLayout& layout) {
+      return std::pair(layout.edges == backup.edges,
+                       !backup.standby_edges.empty() && layout.standby_edges == backup.standby_edges);
+    };
+    const auto present_count = count_returned_paths(rearranger.get_layout(index));
+    rearranger.return_tunnel(
+        index, [&](const PathLayout& layout) { return count_returned_paths(layout) > present_count; });
+  }
+
+  // Returns the tunnels that are down after `steps`, and that would preempt one whose goal `is_guarded`.
+  [[nodiscard]] std::set<TunnelIndex> list_preempting_tunnels(std::span<const Step> steps,
+                                                              bool (GoalTunnel::*is_guarded)() const) const {
+    std::map<TunnelIndex, const PathLayout*> layouts;
+    for (const Step& step : steps) {
+      layouts[step.index] = &step.layout;
+    }
+    std::vector<TunnelIndex> down_tunnels;
+    for (TunnelIndex index = 0; index < tunnels_.size(); ++index) {
+      const ModelTunnel& tunnel = get_tunnel(index);
+      if (tunnel.is_saved && (layouts.contains(index) ? layouts[index]->edges : tunnel.edges).empty()) {
+        down_tunnels.push_back(index);
+      }
+    }
+    if (std::ranges::all_of(down_tunnels, [this](TunnelIndex index) {
+          return get_tunnel(index).view->spec.priority == kLowestPriority;
+        })) {
+      return {};
+    }
+    NetworkModel planned = model_;
+    for (const auto& [index, layout] : layouts) {
+      planned.set_path(index, {});
+    }
+    for (const auto& [index, layout] : layouts) {
+      if (layout->has_row_values) {
+        planned.replace_request(index, *tunnels_[index].request.view, /*is_saved=*/true);
+      }
+      planned.set_path(index, layout->edges, layout->standby_edges);
+    }
+    model_.sort_for_setup(down_tunnels);
+    std::set<TunnelIndex> indexes;
+    // They race with each other and with the missing standbys.
+    for (const bool is_worst_order : {false, true}) {
+      PreemptionGuard guard(planned, [&](TunnelIndex index) { return (tunnels_[index].*is_guarded)(); });
+      if (is_worst_order) {
+        guard.build_standbys();
+        std::ranges::reverse(down_tunnels);
+      }
+      for (const TunnelIndex index : down_tunnels) {
+        if (guard.try_setup(index).guarded_victim) {
+          indexes.insert(index);
+        } else {
+          guard.keep_run();
+        }
+      }
+    }
+    return indexes;
+  }
+
+  // The command may stop after any round, and then every hold ends. So `steps` must not let a further tunnel
+  // preempt a working one.
+  bool is_safe_to_stop_after(std::span<const Step> steps) {
+    if (!initially_preempting_) {
+      initially_preempting_ = list_preempting_tunnels({}, &GoalTunnel::is_working);
+    }
+    return std::ranges::includes(*initially_preempting_,
+                                 list_preempting_tunnels(steps, &GoalTunnel::is_working));
+  }
+
+  // Adds all of `steps` to `safe_steps`, or else the parts that bisection finds to be safe.
+  void add_safe_steps(std::span<const Step> steps, std::vector<Step>& safe_steps) {
+    safe_steps.insert(safe_steps.end(), steps.begin(), steps.end());
+    if (steps.empty() || is_safe_to_stop_after(safe_steps)) {
+      return;
+    }
+    safe_steps.resize(safe_steps.size() - steps.size());
+    if (steps.size() > 1) {
+      add_safe_steps(steps.first(steps.size() / 2), safe_steps);
+      add_safe_steps(steps.subspan(steps.size() / 2), safe_steps);
+    }
+  }
+
+  // In the backup, their partners and the tunnels that they cannot preempt kept `indexes` down.
+  void return_obstacles(PathRearranger& rearranger, const std::set<TunnelIndex>& indexes) const {
     Priority lowest_priority = 0;
-    std::set<TunnelName> partners;
-    for (const TunnelName& name : names) {
-      lowest_priority = std::max(lowest_priority, tunnels_.at(name).view->spec.priority);
-      partners.insert(groups_.partners.at(name).begin(), groups_.partners.at(name).end());
+    std::set<TunnelIndex> partners;
+    for (const TunnelIndex index : indexes) {
+      lowest_priority = std::max(lowest_priority, get_tunnel(index).view->spec.priority);
+      partners.insert(get_tunnel(index).partners.begin(), get_tunnel(index).partners.end());
     }
-    for (const auto& [name, tunnel] : tunnels_) {
-      if (tunnel.view->spec.priority <= lowest_priority || partners.contains(name)) {
-        place_up_tunnel(name);
+    for (const TunnelIndex index : goal_indexes_) {
+      if (tunnels_[index].request.view->spec.priority <= lowest_priority || partners.contains(index)) {
+        return_to_backup(rearranger, index);
       }
     }
   }
 
-  void place_up_tunnel(const TunnelName& name) {
-    if (PlannedTunnel& tunnel = tunnels_.at(name); !tunnel.is_down_in_backup && tunnel.can_release()) {
-      undo_log_ = {{&tunnel, exchange_links(tunnel, {})}};
-      try_placement(&tunnel);
+  // A plan must not give a down tunnel a path by preemption. If one does, the network has changed since the
+  // backup, and the priorities decide.
+  PathRearranger rearrange_safely(bool allows_swaps) {
+    while (true) {
+      PathRearranger rearranger = rearrange_paths(allows_swaps);
+      std::set<TunnelIndex> preempting =
+          list_preempting_tunnels(rearranger.get_steps(), &GoalTunnel::is_up_in_backup);
+      if (!preempting.empty()) {
+        return_obstacles(rearranger, preempting);
+        preempting = list_preempting_tunnels(rearranger.get_steps(), &GoalTunnel::is_up_in_backup);
+      }
+      if (preempting.empty()) {
+        return rearranger;
+      }
+      if (std::ranges::count_if(preempting, [this](TunnelIndex index) {
+            return !get_tunnel(index).edges.empty() && std::exchange(tunnels_[index].may_release, false);
+          }) == 0) {
+        return {model_, tunnels_, allows_swaps};
+      }
     }
   }
 
-  [[nodiscard]] ReleasePlan make_plan() const {
+  [[nodiscard]] TunnelRoutes make_routes(const PathLayout& layout) const {
+    return {model_.list_link_names(layout.edges), model_.list_link_names(layout.standby_edges)};
+  }
+
+  // A move is due if it has room beside all moves before it, without what those release. Releases wait for
+  // the moves that are due, so that they last as briefly as possible.
+  ReleasePlan make_next_steps(const PathRearranger& rearranger) {
+    PathRearranger present(model_, tunnels_, /*allows_swaps=*/false);
+    std::set<TunnelIndex> changed_tunnels;
+    std::vector<Step> moves;
+    std::vector<Step> releases;
+    for (const Step& step : rearranger.get_steps()) {
+      const bool is_first_step = changed_tunnels.insert(step.index).second;
+      if (step.is_release) {
+        // An earlier step may move the active path of a tunnel whose standby is released.
+        Step& release = releases.emplace_back(step);
+        release.layout.edges = step.layout.edges.empty() ? step.layout.edges : get_tunnel(step.index).edges;
+      } else if (present.reserve_layout(step.index, step.layout) && is_first_step) {
+        moves.push_back(step);
+      }
+    }
+    std::vector<Step> steps;
+    add_safe_steps(moves, steps);
+    if (steps.empty()) {
+      add_safe_steps(releases, steps);
+    }
     ReleasePlan plan;
-    for (const auto& [name, tunnel] : tunnels_) {
-      if (!tunnel.backup_links.empty() && tunnel.links == tunnel.backup_links) {
-        plan.placed.insert(name);
+    for (const Step& step : steps) {
+      const TunnelName name = get_tunnel(step.index).get_name();
+      if (step.is_release) {
+        (step.layout.edges.empty() ? plan.released_tunnels : plan.released_standbys).insert(name);
+      } else {
+        plan.moves.emplace(name, make_routes(step.layout));
       }
-      if (tunnel.view->is_up &&
-          (plan.placed.contains(name) || (tunnel.is_down_in_backup && tunnel.links.empty()))) {
-        plan.released.insert(name);
+      plan.frees_bandwidth |= !step.old_layout.edges.empty() && moves.size() < rearranger.get_steps().size();
+    }
+    return plan;
+  }
+
+  ReleasePlan make_swaps(PathRearranger& rearranger) {
+    const std::set<TunnelIndex> indexes = rearranger.keep_cycles();
+    std::vector<Step> steps;
+    for (const TunnelIndex index : indexes) {
+      steps.push_back({.index = index, .layout = rearranger.get_layout(index)});
+    }
+    const auto is_needed_release = [&](const Step& step) {
+      return step.is_release && indexes.contains(step.index);
+    };
+    if (indexes.empty() || std::ranges::any_of(rearranger.get_steps(), is_needed_release) ||
+        !std::ranges::all_of(indexes, [this](TunnelIndex index) { return tunnels_[index].goal->may_swap; }) ||
+        has_waiting_move(indexes) || !is_safe_to_stop_after(steps)) {
+      return {};
+    }
+    ReleasePlan plan;
+    const Graph& graph = model_.get_graph();
+    for (const TunnelIndex index : indexes) {
+      const PathLayout& layout = rearranger.get_layout(index);
+      plan.swaps.emplace(get_tunnel(index).get_name(), make_routes(layout));
+      for (const EdgeIndex edge :
+           layout.edges == get_tunnel(index).edges ? layout.standby_edges : layout.list_edges()) {
+        plan.swapped_mbps[std::string(graph.get_router_name(graph.get_edge(edge).from))]
+                         [std::string(graph.get_link_name(edge))] += layout.bandwidth_mbps;
       }
     }
     return plan;
   }
 
- private:
-  [[nodiscard]] ReportedNetwork make_planned_network() const {
-    ReportedNetwork planned;
-    for (const auto& [router, links] : network_.links) {
-      for (const LinkView& link : links) {
-        const auto delta = deltas_mbps_.find(&link);
-        planned.links[router].emplace_back(link).reserved_mbps +=
-            delta == deltas_mbps_.end() ? 0 : delta->second;
+  // Whether a tunnel that waits to leave a drain or a congested link could take what `swapped` release. No
+  // request postpones such a move.
+  [[nodiscard]] bool has_waiting_move(const std::set<TunnelIndex>& swapped) const {
+    HeadEndModel head_ends(model_);
+    for (const TunnelIndex index : swapped) {
+      head_ends.set_path(index, {});
+    }
+    for (TunnelIndex index = 0; index < tunnels_.size(); ++index) {
+      if ((head_ends.is_on_drain(index) && head_ends.move_tunnel(index, SetupKind::kDrainMove)) ||
+          head_ends.relieve_congestion(index)) {
+        return true;
       }
     }
-    for (const auto& [name, tunnel] : tunnels_) {
-      TunnelView& view = planned.tunnels.emplace_back(*tunnel.view);
-      view.path.resize(tunnel.links.size());
-      std::ranges::transform(tunnel.links, view.path.begin(), &LinkView::name);
-    }
-    return planned;
+    return false;
   }
 
-  // Places `tunnel` and each tunnel that it displaces from a path, or else reverts `undo_log_`.
-  void try_placement(PlannedTunnel* tunnel) {
-    bool has_room = true;
-    for (unplaced_ = {tunnel}; has_room && !unplaced_.empty();) {
-      PlannedTunnel& next = *unplaced_.back();
-      unplaced_.pop_back();
-      has_room = release_partners(next) && std::ranges::all_of(next.backup_links, [&](const LinkView* link) {
-                   return release_occupants(link, next);
-                 });
-      undo_log_.emplace_back(&next, exchange_links(next, next.backup_links));
-    }
-    for (; !has_room && !undo_log_.empty(); undo_log_.pop_back()) {
-      exchange_links(*undo_log_.back().first, std::move(undo_log_.back().second));
-    }
-    undo_log_.clear();
-  }
-
-  bool release_partners(const PlannedTunnel& blocked) {
-    for (const TunnelName& name : groups_.partners.at({blocked.view->head_end, blocked.view->name})) {
-      if (PlannedTunnel& partner = tunnels_.at(name); shares_risk(partner.links, blocked.backup_links)) {
-        if (!partner.can_release()) {
-          return false;
-        }
-        release_tunnel(partner);
-      }
-    }
-    return true;
-  }
-
-  bool release_occupants(const LinkView* link, const PlannedTunnel& blocked) {
-    const auto has_room = [&] {
-      return link->reserved_mbps + deltas_mbps_[link] + blocked.view->spec.bandwidth_mbps <=
-             link->reservable_mbps;
-    };
-    for (PlannedTunnel* occupant : occupants_[link]) {
-      if (has_room()) {
-        break;
-      }
-      if (occupant->can_release() && (!respects_priorities_ || !occupant->is_down_in_backup ||
-                                      occupant->view->spec.priority >= blocked.view->spec.priority)) {
-        release_tunnel(*occupant);
-      }
-    }
-    return has_room();
-  }
-
-  void release_tunnel(PlannedTunnel& tunnel) {
-    undo_log_.emplace_back(&tunnel, exchange_links(tunnel, {}));
-    if (!tunnel.is_down_in_backup) {
-      unplaced_.push_back(&tunnel);
-    }
-  }
-
-  LinkPath exchange_links(PlannedTunnel& tunnel, LinkPath links) {
-    for (const LinkView* link : tunnel.links) {
-      deltas_mbps_[link] -= tunnel.view->spec.bandwidth_mbps;
-    }
-    for (const LinkView* link : links) {
-      deltas_mbps_[link] += tunnel.view->spec.bandwidth_mbps;
-    }
-    return std::exchange(tunnel.links, std::move(links));
-  }
-
-  const NetworkState& network_;
-  DiversityGroups groups_;
-  bool respects_priorities_ = false;
-  std::map<TunnelName, PlannedTunnel> tunnels_;
-  std::map<const LinkView*, std::vector<PlannedTunnel*>> occupants_;  // In the order of release.
-  std::map<const LinkView*, Mbps> deltas_mbps_;                       // Added to LinkView::reserved_mbps.
-  // Of the running try_placement: the released tunnels that need a path, and each tunnel's former links.
-  std::vector<PlannedTunnel*> unplaced_;
-  std::vector<std::pair<PlannedTunnel*, LinkPath>> undo_log_;
+  std::vector<TunnelView> row_views_;
+  NetworkModel model_;
+  BandwidthView view_{model_.get_graph()};
+  std::vector<GoalTunnel> tunnels_;        // By the model's index.
+  std::vector<TunnelIndex> goal_indexes_;  // Of those that are up in the backup, by priority.
+  std::optional<std::set<TunnelIndex>> initially_preempting_;
 };
 
 }  // namespace
 
-ReleasePlan plan_releases(const NetworkState& network, const std::set<TunnelName>& restored,
-                          const TunnelPaths& backup_paths, std::span<const TunnelName> off_path_tunnels) {
-  const auto place_tunnels = [off_path_tunnels](ReleasePlanner& planner, bool respects_priorities) {
-    planner.place_down_tunnels(respects_priorities);
-    for (const TunnelName& name : off_path_tunnels) {
-      planner.place_up_tunnel(name);
-    }
-  };
-  ReleasePlanner planner(network, restored, backup_paths);
-  place_tunnels(planner, /*respects_priorities=*/false);
-  const std::vector<TunnelName> preempting_tunnels = planner.list_preempting_tunnels();
-  if (preempting_tunnels.empty()) {
-    return planner.make_plan();
-  }
-  planner.place_obstacles(preempting_tunnels);
-  if (planner.list_preempting_tunnels().empty()) {
-    return planner.make_plan();
-  }
-  // The network has changed since the backup, and the priorities decide.
-  ReleasePlanner cautious_planner(network, restored, backup_paths);
-  place_tunnels(cautious_planner, /*respects_priorities=*/true);
-  return cautious_planner.make_plan();
+ReleasePlan plan_releases(const ReportedNetwork& network, std::span<const RestoreGoal> goals) {
+  return ReleasePlanner(network, goals).make_plan();
 }
 
 }  // namespace pomona

@@ -10,6 +10,31 @@ constexpr std::size_t kLastRound = 32;  // Each round costs a commit for each pr
 // The change of a tunnel's reservation on each link direction.
 using ReservationChanges = std::map<const LinkView*, Mbps>;
 
+bool shares_risk(std::span<const LinkView* const> first, std::span<const LinkView* const> second) {
+  return std::ranges::find_first_of(first, second, [](const LinkView* one, const LinkView* other) {
+           return one->name == other->name ||
+                  std::ranges::find_first_of(one->srlgs, other->srlgs) != one->srlgs.end();
+         }) != first.end();
+}
+
+// Returns the link directions of a path from `router`. The result is empty if one is unknown or down.
+std::vector<const LinkView*> resolve_live_path(const LinksByRouter& links, std::string router,
+                                               std::span<const std::string> path) {
+  std::vector<const LinkView*> directions;
+  for (const std::string& name : path) {
+    const auto own_links = links.find(router);
+    if (own_links == links.end()) {
+      return {};
+    }
+    const auto link = std::ranges::find(own_links->second, name, &LinkView::name);
+    if (link == own_links->second.end() || !link->is_up) {
+      return {};
+    }
+    router = directions.emplace_back(&*link)->neighbor;
+  }
+  return directions;
+}
+
 // Returns false if `path` has a link that is unknown or down.
 bool add_path(const NetworkState& network, const std::string& head_end, std::span<const std::string> path,
               Mbps delta_mbps, ReservationChanges& changes) {
@@ -23,6 +48,7 @@ bool add_path(const NetworkState& network, const std::string& head_end, std::spa
 void release_present_path(const NetworkState& network, const TunnelName& name, ReservationChanges& changes) {
   if (const auto saved = network.tunnels.find(name); saved != network.tunnels.end()) {
     add_path(network, name.head_end, saved->second.path, -saved->second.spec.bandwidth_mbps, changes);
+    add_path(network, name.head_end, saved->second.standby_path, -saved->second.spec.bandwidth_mbps, changes);
   }
 }
 
@@ -61,30 +87,6 @@ std::vector<std::vector<std::size_t>> list_blocking_partners(const NetworkState&
 
 }  // namespace
 
-bool shares_risk(std::span<const LinkView* const> first, std::span<const LinkView* const> second) {
-  return std::ranges::find_first_of(first, second, [](const LinkView* one, const LinkView* other) {
-           return one->name == other->name ||
-                  std::ranges::find_first_of(one->srlgs, other->srlgs) != one->srlgs.end();
-         }) != first.end();
-}
-
-std::vector<const LinkView*> resolve_live_path(const LinksByRouter& links, std::string router,
-                                               std::span<const std::string> path) {
-  std::vector<const LinkView*> directions;
-  for (const std::string& name : path) {
-    const auto own_links = links.find(router);
-    if (own_links == links.end()) {
-      return {};
-    }
-    const auto link = std::ranges::find(own_links->second, name, &LinkView::name);
-    if (link == own_links->second.end() || !link->is_up) {
-      return {};
-    }
-    router = directions.emplace_back(&*link)->neighbor;
-  }
-  return directions;
-}
-
 std::vector<std::size_t> assign_restore_rounds(const NetworkState& network,
                                                std::span<const TunnelName> deletions,
                                                std::span<const PathRestore> restores) {
@@ -97,6 +99,7 @@ std::vector<std::size_t> assign_restore_rounds(const NetworkState& network,
     const PathRestore& restore = restores[index];
     if (ReservationChanges changes;
         add_path(network, restore.tunnel.head_end, restore.path, restore.bandwidth_mbps, changes)) {
+      add_path(network, restore.tunnel.head_end, restore.standby_path, restore.bandwidth_mbps, changes);
       release_present_path(network, restore.tunnel, changes);
       pending.emplace(index, std::move(changes));
     }

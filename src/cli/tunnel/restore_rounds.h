@@ -9,17 +9,12 @@
 
 namespace pomona {
 
-// Returns the link directions of a path from `router`. The result is empty if one is unknown or down.
-std::vector<const LinkView*> resolve_live_path(const LinksByRouter& links, std::string router,
-                                               std::span<const std::string> path);
-
-bool shares_risk(std::span<const LinkView* const> first, std::span<const LinkView* const> second);
-
 struct PathRestore {
   TunnelName tunnel;
   Mbps bandwidth_mbps = 0;
   std::span<const std::string> path;
   std::string diverse_from;
+  std::span<const std::string> standby_path;
 };
 
 // Returns a round for each of `restores`: the first in which its path has room and its partners have left it,

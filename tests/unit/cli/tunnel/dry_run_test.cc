@@ -3,100 +3,18 @@
 
 #include <gtest/gtest-spi.h>
 
-#include <cstdlib>
-#include <random>
-
-#include "scenario.h"
-#include "verify/access/fan_out.h"
+#include "random_network.h"
 
 namespace pomona {
 namespace {
 
 using testing::ElementsAre;
 
-class SimulatedTarget : public ChangeTarget {
- public:
-  SimulatedTarget(CheckedSimulator& network, unsigned seed) : network_(network), random_(seed) {}
-
-  // The head-ends get their requests in a random order, up to 1 ms apart.
-  void send_requests(std::span<RouterRequest* const> requests) override {
-    std::map<std::string, std::vector<RouterRequest*>> by_head_end;
-    for (RouterRequest* request : requests) {
-      by_head_end[request->head_end].push_back(request);
-    }
-    std::vector<std::pair<std::string, std::vector<RouterRequest*>>> batches(by_head_end.begin(),
-                                                                             by_head_end.end());
-    std::ranges::shuffle(batches, random_);
-    std::size_t open_count = requests.size();
-    for (const auto& [head_end, batch] : batches) {
-      sleep_for(Duration(random_() % 1000));
-      for (RouterRequest* request : batch) {
-        network_.submit_command(head_end, request->command, [&open_count, request](Reply reply) {
-          request->reply = std::move(reply);
-          --open_count;
-        });
-      }
-    }
-    run_until_done(network_.get_simulator(), [&] { return open_count == 0; });
-  }
-
-  ApiResult<TunnelView> read_tunnel(const TunnelName& name) override {
-    RouterErrors unanswered;
-    for (const TunnelView& tunnel : read_tunnels({name.head_end}, unanswered)) {
-      if (tunnel.name == name.name) {
-        return tunnel;
-      }
-    }
-    return make_error(ErrorCode::kNotFound, name.name);
-  }
-
-  std::vector<TunnelView> read_tunnels(const std::vector<std::string>& head_ends,
-                                       RouterErrors& /*unanswered*/) override {
-    std::vector<TunnelView> tunnels;
-    for (auto& views : query_routers(network_.get_simulator(), &RouterAccess::fetch_tunnels, head_ends)) {
-      std::ranges::move(views.value(), std::back_inserter(tunnels));
-    }
-    return tunnels;
-  }
-
-  LinksByRouter read_links(const std::vector<std::string>& routers, RouterErrors& /*unanswered*/) override {
-    LinksByRouter links;
-    for (const std::string& router : routers) {
-      links[router] =
-          query_routers(network_.get_simulator(), &RouterAccess::fetch_links, {&router, 1}).front().value();
-    }
-    return links;
-  }
-
-  ReportedNetwork read_network() override {
-    std::vector<std::string> routers;
-    for (const TopologyRouter& router : network_.get_topology().routers) {
-      routers.push_back(router.name);
-    }
-    RouterErrors unanswered;
-    ReportedNetwork network{.links = read_links(routers, unanswered),
-                            .tunnels = read_tunnels(routers, unanswered)};
-    for (const auto& status : query_routers(network_.get_simulator(), &RouterAccess::fetch_status, routers)) {
-      network.drains.insert(status.value().drains.begin(), status.value().drains.end());
-    }
-    return network;
-  }
-
-  [[nodiscard]] Duration get_elapsed_time() const override {
-    return network_.get_simulator().get_time() - start_time_;
-  }
-  void sleep_for(Duration duration) override { network_.run_for(duration); }
-
- private:
-  CheckedSimulator& network_;
-  std::mt19937 random_;
-  UnixTime start_time_ = network_.get_simulator().get_time();
-};
-
 std::string get_verdict(const ChangeResults& results, std::size_t row_index) {
-  return results.row_errors.contains(row_index)     ? "refused"
-         : results.down_reasons.contains(row_index) ? "down"
-                                                    : "ok";
+  return results.row_errors.contains(row_index)        ? "refused"
+         : results.down_reasons.contains(row_index)    ? "down"
+         : results.standby_reasons.contains(row_index) ? "without standby"
+                                                       : "ok";
 }
 
 std::string describe_failure(const ChangeResults& results, std::size_t row_index) {
@@ -123,19 +41,8 @@ class DryRuns : public Scenario {
     wait_for_convergence();
     SimulatedTarget target(get_network(), seed);
     const ReportedNetwork reported = target.read_network();
-    NetworkState network{.links = reported.links};
-    for (const auto& [router, links] : reported.links) {
-      network.names.routers.insert(router);
-      std::ranges::for_each(links, [&](const LinkView& link) { network.names.add_link_groups(link); });
-    }
-    for (const TunnelView& tunnel : reported.tunnels) {
-      network.tunnels.emplace(TunnelName{tunnel.head_end, tunnel.name}, tunnel);
-    }
-    TunnelRequestTable table{.columns = list_all_tunnel_columns()};
-    for (const TunnelRequest& request : requests) {
-      table.rows.push_back({.request = request});
-    }
-    const ChangePlan plan = plan_changes(table, network, options).value();
+    const NetworkState network = target.read_state();
+    const ChangePlan plan = plan_rows(requests, network, options);
     ChangeJob job{plan, network, options};
     RouterErrors unanswered;
     const ChangeResults predicted = predict_changes(job, reported, {}, unanswered);
@@ -158,18 +65,9 @@ class DryRuns : public Scenario {
 
   std::vector<TunnelView> read_tunnels() { return SimulatedTarget(get_network(), 0).read_network().tunnels; }
 
-  // Returns the rows of a backup of the present network, and sets `options` for its restore.
   std::vector<TunnelRequest> export_backup(ChangeOptions& options) {
     wait_for_convergence();
-    options.is_backup = true;
-    std::vector<TunnelRequest> rows;
-    for (const TunnelView& tunnel : read_tunnels()) {
-      rows.push_back({tunnel.name, tunnel.head_end, tunnel.spec});
-      if (tunnel.is_up) {
-        options.paths[{tunnel.head_end, tunnel.name}] = tunnel.path;
-      }
-    }
-    return rows;
+    return SimulatedTarget(get_network(), 0).export_backup(options);
   }
 };
 
@@ -266,14 +164,10 @@ TEST_F(DryRuns, VictimOfAnEarlierWaveCannotReturnToItsDrainedLink) {
               ElementsAre("ok", "refused"));
 }
 
-// From this seed on, some tunnels are protected.
-constexpr unsigned kFirstProtectedSeed = 19'700'000;
-
-// A nearly full network with pairs, constraints and down tunnels, and a table that changes much of it.
-class RandomTableTrial : public DryRuns {
+// A table that changes much of a random network.
+class RandomTableTrial : public RandomNetwork<DryRuns> {
  public:
-  // `scale` multiplies the number of tunnels and the capacities.
-  RandomTableTrial(unsigned seed, std::uint32_t scale) : seed_(seed), scale_(scale), random_(seed) {}
+  RandomTableTrial(unsigned seed, std::uint32_t scale) : RandomNetwork(seed, scale) {}
 
   Comparison run_trial() {
     const std::vector<ScenarioLink> links = draw_links();
@@ -301,85 +195,6 @@ class RandomTableTrial : public DryRuns {
   }
 
  private:
-  void TestBody() override {}
-  std::uint32_t draw_number(std::size_t count) { return static_cast<std::uint32_t>(random_() % count); }
-  bool draw_chance(std::uint32_t count) { return draw_number(count) == 0; }
-  [[nodiscard]] std::string get_router_name(std::uint32_t index) const {
-    return {static_cast<char>('a' + (index % router_count_))};
-  }
-  std::string draw_other_router(const std::string& router) {
-    return get_router_name(static_cast<std::uint32_t>(router[0] - 'a') + 1 + draw_number(router_count_ - 1));
-  }
-
-  std::vector<ScenarioLink> draw_links() {
-    std::vector<ScenarioLink> links(router_count_ + 1 + draw_number(router_count_));
-    for (std::uint32_t index = 0; index < links.size(); ++index) {
-      const std::string router = get_router_name(index);
-      links[index] = {
-          .name = router + (index < router_count_ ? get_router_name(index + 1)
-                                                  : draw_other_router(router) + std::to_string(index)),
-          .capacity_mbps = Mbps{scale_} * (draw_chance(4) ? 2000 : 1000),
-          .metric = seed_ % 4 == 0 ? 10 : 10 + draw_number(90),
-          .delay = 1ms * (1 + draw_number(10))};
-      if (draw_chance(4)) {
-        links[index].srlgs = {"shared-" + std::to_string(draw_number(3))};
-      }
-    }
-    return links;
-  }
-
-  Constraints draw_constraints(const std::string& head_end) {
-    if (draw_chance(8)) {
-      return {.max_hops = 1 + draw_number(3)};
-    }
-    return draw_chance(12) ? Constraints{.explicit_hops = {{draw_other_router(head_end)}}} : Constraints{};
-  }
-
-  // It may be the partner of one of `others`.
-  TunnelRequest draw_tunnel(const std::vector<TunnelRequest>& others) {
-    const TunnelRequest* partner =
-        !others.empty() && draw_chance(4) ? &others[draw_number(others.size())] : nullptr;
-    const std::string head_end =
-        partner != nullptr ? partner->head_end : get_router_name(draw_number(router_count_));
-    TunnelRequest tunnel{
-        "t" + std::to_string(tunnel_count_++),
-        head_end,
-        {.tail_end = partner != nullptr ? partner->spec.tail_end : draw_other_router(head_end),
-         .bandwidth_mbps = 100 + draw_number(600),
-         .priority = static_cast<Priority>(5 + draw_number(3)),
-         .constraints = draw_constraints(head_end)}};
-    tunnel.spec.constraints.diverse_from = partner != nullptr ? partner->name : "";
-    if (seed_ >= kFirstProtectedSeed && partner == nullptr && draw_chance(3)) {
-      tunnel.spec.protection = Protection::kStandby;
-    }
-    return tunnel;
-  }
-
-  void add_tunnels(std::uint32_t count) {
-    std::vector<TunnelRequest> added;
-    for (; count > 0; --count) {
-      if (TunnelRequest tunnel = draw_tunnel(added);
-          put_tunnel(tunnel.head_end + "/" + tunnel.name, tunnel.spec)) {
-        added.push_back(std::move(tunnel));
-      }
-    }
-  }
-
-  void edit_tunnel(TunnelRequest& tunnel) {
-    TunnelSpec& spec = tunnel.spec;
-    if (draw_chance(2)) {
-      spec.bandwidth_mbps = 100 + draw_number(700);
-    } else if (draw_chance(3)) {
-      spec.priority = static_cast<Priority>(5 + draw_number(3));
-    } else if (draw_chance(2)) {
-      spec.tail_end = draw_other_router(tunnel.head_end);
-    } else {
-      const std::string partner = draw_chance(3) ? "" : spec.constraints.diverse_from;
-      spec.constraints = draw_constraints(tunnel.head_end);
-      spec.constraints.diverse_from = partner;
-    }
-  }
-
   std::vector<TunnelRequest> draw_table() {
     std::vector<TunnelRequest> rows;
     const std::uint32_t change_interval = 2 + draw_number(5);
@@ -401,25 +216,6 @@ class RandomTableTrial : public DryRuns {
     }
     return rows;
   }
-
-  void change_network() {
-    for (const TunnelView& tunnel : read_tunnels()) {
-      TunnelRequest request{tunnel.name, tunnel.head_end, tunnel.spec};
-      if (draw_chance(4)) {
-        std::ignore = delete_tunnel(tunnel.head_end + "/" + tunnel.name);
-      } else if (draw_chance(4)) {
-        edit_tunnel(request);
-        std::ignore = put_tunnel(tunnel.head_end + "/" + tunnel.name, request.spec);
-      }
-    }
-    add_tunnels(scale_ * draw_number(5));
-  }
-
-  unsigned seed_;
-  std::uint32_t scale_;
-  std::mt19937 random_;
-  std::uint32_t router_count_ = 4 + draw_number(4);
-  std::uint32_t tunnel_count_ = 0;
 };
 
 // The real run waits for one down tunnel, and so overtakes another one whose row it has yet to send.
@@ -439,11 +235,6 @@ TEST(KnownSeedDryRuns, LetARestoreEndBeforeAVictimReturns) {
 TEST(KnownSeedDryRuns, StillMissTheRefusalOfAMutualPair) {
   EXPECT_NONFATAL_FAILURE(RandomTableTrial(15'100'465, /*scale=*/1).run_trial(),
                           "t10 was predicted to be ok");
-}
-
-unsigned read_setting(const char* name, unsigned default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : static_cast<unsigned>(std::stoul(text));
 }
 
 using RandomDryRuns = testing::TestWithParam<unsigned>;

@@ -1,0 +1,68 @@
+#include "prediction/preemption_guard.h"
+
+namespace pomona {
+namespace {
+
+// They vary the path of a setup that preempts, and so its victims.
+constexpr int kGuardRunCount = 16;
+
+}  // namespace
+
+PreemptionGuard::Verdict PreemptionGuard::try_setup(TunnelIndex index, SetupKind kind,
+                                                    const TunnelView* view) {
+  const std::optional<ModelTunnel> request =
+      view != nullptr ? std::optional(model_.resolve_request(index, *view)) : std::nullopt;
+  const ModelSetup setup{index, kind, request ? &*request : nullptr};
+  head_ends_.start_ordered_run();
+  Verdict verdict = run_setup(setup);
+  if (!head_ends_.get_victims().empty()) {
+    for (int count = 0; count < kGuardRunCount && !verdict.guarded_victim; ++count) {
+      head_ends_.start_random_run();
+      verdict.guarded_victim = run_setup(setup).guarded_victim;
+    }
+    head_ends_.start_ordered_run();
+    run_setup(setup);
+  }
+  return verdict;
+}
+
+PreemptionGuard::Verdict PreemptionGuard::run_setup(const ModelSetup& setup) {
+  Verdict verdict{head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly) ||
+                  head_ends_.set_up_path(setup, AdmissionLevel::kPreempt)};
+  for (auto victims = head_ends_.take_recent_victims(); !victims.empty();
+       victims = head_ends_.take_recent_victims()) {
+    if (const auto victim = std::ranges::find_if(victims, is_guarded_); victim != victims.end()) {
+      verdict.guarded_victim = *victim;
+      break;
+    }
+    for (const TunnelIndex victim : victims) {
+      if (head_ends_.get_model().get_tunnels()[victim].edges.empty()) {
+        head_ends_.restore_tunnel(victim);
+      }
+    }
+  }
+  return verdict;
+}
+
+void PreemptionGuard::build_standbys() {
+  head_ends_.start_ordered_run();
+  for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
+    if (model_.get_tunnels()[index].lacks_standby()) {
+      head_ends_.build_standby(index);
+    }
+  }
+  keep_run();
+}
+
+void PreemptionGuard::keep_run() {
+  for (const TunnelIndex index : head_ends_.get_changed_tunnels()) {
+    model_.set_path(index, {});
+  }
+  for (const TunnelIndex index : head_ends_.get_changed_tunnels()) {
+    const ModelTunnel& tunnel = head_ends_.get_model().get_tunnels()[index];
+    model_.replace_request(index, *tunnel.view, tunnel.is_saved);
+    model_.set_path(index, tunnel.edges, tunnel.standby_edges);
+  }
+}
+
+}  // namespace pomona
