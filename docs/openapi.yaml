@@ -174,7 +174,7 @@ paths:
     post:
       operationId: switchTunnel
       summary: Exchange the active and the standby path
-      description: A repeat exchanges them again. No reoptimization reverts the choice until /v1/reoptimize is called.
+      description: A repeat exchanges them again, so after an unknown outcome read the tunnel first. No reoptimization reverts the choice until /v1/reoptimize is called.
       responses:
         "200":
           description: The tunnel on its former standby path.
@@ -742,7 +742,7 @@ components:
       description: The tunnel does not meet the precondition, and is unchanged.
       content: *error-content
     Unavailable:
-      description: The request is safe to repeat. With Retry-After it has not started; otherwise its outcome is unknown.
+      description: With Retry-After the request has not started; otherwise its outcome is unknown. It is safe to repeat, except for a switchTunnel of unknown outcome.
       headers:
         Retry-After: {description: In seconds., schema: {type: integer}}
       content: *error-content
@@ -1149,6 +1149,8 @@ components:
           type: object
           description: How many values of network_key, admin_token and read_only_token the router accepts.
           additionalProperties: {type: integer}
+        secrets_digest: {type: string, description: Of all those values together and the names of the admin tokens.}
+        log_level: {type: string, enum: [debug, info, warning, error]}
         settings_digest:
           type: string
           description: Of network_id, tls_group, flooding, and the timers, limits and restoration switches that the router runs.

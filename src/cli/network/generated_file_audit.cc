@@ -40,6 +40,13 @@ bool has_outdated_address(const RouterConfig& config, const StatusView& status) 
 std::optional<std::string> find_outdated_secret(const RouterConfig& config,
                                                 const std::filesystem::path& directory,
                                                 const StatusView& status) {
+  RouterConfig resolved = config;
+  bool has_only_generated_files = true;
+  for (std::filesystem::path* file :
+       {&resolved.network_key_file, &resolved.api.admin_token_file, &resolved.api.read_only_token_file}) {
+    has_only_generated_files &= file->is_relative();
+    *file = file->empty() ? *file : directory / *file;
+  }
   const Counters counts = status.secret_counts.value_or(Counters());
   for (const auto& [name, file] : {std::pair("network_key", config.network_key_file),
                                    std::pair("admin_token", config.api.admin_token_file),
@@ -50,6 +57,11 @@ std::optional<std::string> find_outdated_secret(const RouterConfig& config,
         return file.string();
       }
     }
+  }
+  if (const auto secrets = read_secrets(resolved); has_only_generated_files && secrets &&
+                                                   status.secrets_digest &&
+                                                   secrets->digest != *status.secrets_digest) {
+    return "a key, a token or a token's name in secrets/";
   }
   if (const std::filesystem::path& file = config.api.certificate_file; file.is_relative() && !file.empty()) {
     if (const auto validity = parse_file(directory / file, parse_certificate_validity);
@@ -92,6 +104,9 @@ std::vector<std::string> list_outdated_routers(Application& application, const D
     } else if (const auto& digest = statuses.at(router).settings_digest;
                digest && *digest != compute_settings_digest(*config)) {
       add_message("network_id, tls_group, flooding, or a key of [timers], [limits] or [restoration]");
+    } else if (const auto& level = statuses.at(router).log_level;
+               level && *level != get_enum_name(config->log_level)) {
+      add_message("log_level");
     } else if (has_outdated_address(*config, statuses.at(router))) {
       add_message("the address of a link or a replica");
     }

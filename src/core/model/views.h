@@ -186,6 +186,8 @@ struct StatusView {
   std::optional<UnixTime> api_certificate_expiry;
   std::optional<std::string> api_certificate_digest;
   std::optional<Counters> secret_counts;  // How many values each kind of secret has.
+  std::optional<std::string> secrets_digest;
+  std::optional<std::string> log_level;
   std::optional<std::string> settings_digest;
   std::optional<std::string> peer_address_digest;
   Counters counters;

@@ -112,6 +112,8 @@ StatusView Daemon::get_status() {
   status.secret_counts = Counters{{"network_key", configuration_.secrets.network_keys.size()},
                                   {"admin_token", configuration_.secrets.admin_tokens.size()},
                                   {"read_only_token", configuration_.secrets.read_only_tokens.size()}};
+  status.secrets_digest = configuration_.secrets.digest;
+  status.log_level = get_enum_name(configuration_.router.log_level);
   status.settings_digest = configuration_.settings_digest;
   status.peer_address_digest = configuration_.peer_address_digest;
   records_->add_counters(status.counters);

@@ -334,6 +334,8 @@ void visit_fields(auto& fields, Is<StatusView> auto& status) {
   fields.add_if_set("api_certificate_expiry_unix_us", status.api_certificate_expiry);
   fields.add_if_set("api_certificate_digest", status.api_certificate_digest);
   fields.add_if_set("secret_counts", status.secret_counts);
+  fields.add_if_set("secrets_digest", status.secrets_digest);
+  fields.add_if_set("log_level", status.log_level);
   fields.add_if_set("settings_digest", status.settings_digest);
   fields.add_if_set("peer_address_digest", status.peer_address_digest);
   fields.add_if_set("switch_error", status.switch_error);

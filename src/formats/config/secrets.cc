@@ -11,6 +11,7 @@
 #include <set>
 
 #include "core/model/invariant.h"
+#include "formats/config/settings_digest.h"
 #include "formats/files/files.h"
 
 namespace pomona {
@@ -87,6 +88,33 @@ std::set<std::string> collect_token_hashes(const Values& tokens) {
   return hashes;
 }
 
+// For a file that is refused. If even its text is unknown, every value stays, since the forwarder and the
+// operator need theirs.
+Values keep_listed_values(Values values, const std::filesystem::path& file) {
+  if (const auto text = read_file(file)) {
+    Values first_words;
+    for (const absl::string_view line : absl::StrSplit(absl::StripPrefix(*text, "\xEF\xBB\xBF"), '\n')) {
+      const absl::string_view words = absl::StripAsciiWhitespace(line);
+      first_words.emplace_back(words.substr(0, words.find_first_of(" \t")));
+    }
+    first_words.resize(std::min(first_words.size(), 2 * kMaxSecretCount));
+    const std::set<std::string> hashes = collect_token_hashes(first_words);
+    std::erase_if(values, [&](const std::string& value) { return !hashes.contains(get_listed_hash(value)); });
+  }
+  return values;
+}
+
+std::string compute_secrets_digest(const Secrets& secrets) {
+  std::set<std::string> names;
+  for (const auto& [value, name] : secrets.admin_token_names) {
+    names.insert(get_listed_hash(value) + name);
+  }
+  return compute_text_digest(fmt::format("{}\n{}\n{}\n{}", fmt::join(secrets.network_keys, " "),
+                                         fmt::join(collect_token_hashes(secrets.admin_tokens), " "),
+                                         fmt::join(collect_token_hashes(secrets.read_only_tokens), " "),
+                                         fmt::join(names, " ")));
+}
+
 }  // namespace
 
 tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config,
@@ -105,6 +133,9 @@ tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config,
       *values = std::move(*content);
     } else if (!previous) {
       return tl::unexpected(content.error());
+    } else if (Values listed = keep_listed_values(*values, *file);
+               !listed.empty() || values != &secrets.network_keys) {
+      *values = std::move(listed);
     }
   }
   const std::set<std::string> admin_hashes = collect_token_hashes(secrets.admin_tokens);
@@ -125,6 +156,7 @@ tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config,
   if (previous && secrets.admin_tokens.empty()) {
     secrets.admin_tokens = {generate_secret()};  // All are revoked, and the API needs one.
   }
+  secrets.digest = compute_secrets_digest(secrets);
   return secrets;
 }
 

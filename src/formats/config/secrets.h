@@ -23,10 +23,12 @@ struct Secrets {
   std::vector<std::string> admin_tokens;
   std::vector<std::string> read_only_tokens;
   SecretNames admin_token_names;
+  // Of all values together, so that it lets nobody test a guess of one value without knowing the others.
+  std::string digest;
 };
 
-// Reads the secret files that `config` names. With `previous`, a file that cannot be read keeps its values,
-// and a token in both files is an admin token only if it was one.
+// Reads the secret files that `config` names. With `previous`, a file that is refused adds no value, and
+// keeps only those that it still lists, and a token in both files is an admin token only if it was one.
 tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config,
                                                 const std::optional<Secrets>& previous = std::nullopt);
 

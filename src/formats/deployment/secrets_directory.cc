@@ -130,6 +130,36 @@ Status update_certificates(const fs::path& directory, const DeploymentPlan& plan
   return write_file(trusted_file, *trusted_pem);
 }
 
+// The inventory must not act as another user, and a hash is no token. So it gets the first token without a
+// name, or else keeps the one that it has. The result is empty if there is neither: `--token-file` may supply
+// it.
+tl::expected<std::string, std::string> choose_inventory_token(const fs::path& file,
+                                                              std::string Inventory::* field) {
+  SecretNames names;
+  return read_secret_file(file, &names).and_then([&](std::vector<std::string> tokens) {
+    using Result = tl::expected<std::string, std::string>;
+    std::erase_if(tokens, is_token_hash);
+    const auto previous = read_inventory(file.parent_path().parent_path() / "inventory.json");
+    auto token =
+        std::ranges::find_if(tokens, [&](const std::string& value) { return !names.contains(value); });
+    if (token == tokens.end()) {
+      token = previous ? std::ranges::find(tokens, (*previous).*field) : tokens.begin();
+    }
+    if (token != tokens.end()) {
+      return Result(*token);
+    }
+    if (!previous || ((*previous).*field).empty()) {
+      return Result();
+    }
+    return Result(
+        tl::unexpect,
+        fmt::format("{} no longer lists the token of inventory.json, and each other line is a hash or "
+                    "the token of a named user; add a token without name=, and roll it out before you "
+                    "remove the old one",
+                    file.string()));
+  });
+}
+
 }  // namespace
 
 Status create_missing_secrets(const fs::path& directory, const DeploymentPlan& plan) {
@@ -146,10 +176,16 @@ Status create_missing_secrets(const fs::path& directory, const DeploymentPlan& p
 }
 
 Status check_secrets(const fs::path& directory, const DeploymentPlan& previous, const DeploymentPlan& plan) {
-  for (const char* name : {kNetworkKeyFile, kAdminTokenFile, kReadOnlyTokenFile}) {
+  if (std::error_code ignored; exists(directory / kNetworkKeyFile, ignored)) {
+    if (const auto values = read_secret_file(directory / kNetworkKeyFile); !values) {
+      return tl::unexpected(values.error());
+    }
+  }
+  for (const auto& [name, field] : {std::pair(kAdminTokenFile, &Inventory::token),
+                                    std::pair(kReadOnlyTokenFile, &Inventory::read_only_token)}) {
     if (std::error_code ignored; exists(directory / name, ignored)) {
-      if (const auto values = read_secret_file(directory / name); !values) {
-        return tl::unexpected(values.error());
+      if (const auto token = choose_inventory_token(directory / name, field); !token) {
+        return tl::unexpected(token.error());
       }
     }
   }
@@ -257,12 +293,13 @@ void set_secret_paths(RouterConfig& config, const fs::path& directory, const Dep
 
 tl::expected<Inventory, std::string> make_inventory(const Topology& topology, const DeploymentPlan& plan,
                                                     const fs::path& directory) {
-  const auto admin_tokens = read_secret_file(directory / kAdminTokenFile);
-  const auto read_only_tokens = read_secret_file(directory / kReadOnlyTokenFile);
-  if (!admin_tokens || !read_only_tokens) {
-    return tl::unexpected(admin_tokens ? read_only_tokens.error() : admin_tokens.error());
+  const auto admin_token = choose_inventory_token(directory / kAdminTokenFile, &Inventory::token);
+  const auto read_only_token =
+      choose_inventory_token(directory / kReadOnlyTokenFile, &Inventory::read_only_token);
+  if (!admin_token || !read_only_token) {
+    return tl::unexpected(admin_token ? read_only_token.error() : admin_token.error());
   }
-  Inventory inventory{.token = admin_tokens->front(), .read_only_token = read_only_tokens->front()};
+  Inventory inventory{.token = *admin_token, .read_only_token = *read_only_token};
   if (uses_api_tls(plan)) {
     inventory.ca_file = directory.filename() / kTrustedCertificatesFile;
   }
