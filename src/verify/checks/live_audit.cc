@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "verify/access/fan_out.h"
+#include "verify/checks/drained_standby.h"
 #include "verify/checks/graph_discovery.h"
 
 namespace pomona::verify {
@@ -269,11 +270,15 @@ class LiveAuditor {
         log.add_violation(kLiveness,
                           name + " is in the network but not in the inventory, so it is not checked");
       }
+      const std::set<std::string> drain_blocked_names =
+          options_.requires_all_up ? list_drain_blocked_standbys(graph, snapshot, links, router)
+                                   : std::set<std::string>();
       for (const TunnelView& view : snapshot[router].get_tunnels()) {
         if (options_.requires_all_up && !view.is_up) {
           log.add_violation(kAllUp, fmt::format("{} is down: {}", graph.format_tunnel(router, view.name),
                                                 view.reason.value_or(Reason()).message));
-        } else if (options_.requires_all_up && view.standby_reason) {
+        } else if (options_.requires_all_up && view.standby_reason &&
+                   !drain_blocked_names.contains(view.name)) {
           log.add_violation(kAllUp,
                             fmt::format("{} has no standby path: {}", graph.format_tunnel(router, view.name),
                                         view.standby_reason->message));
