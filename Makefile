@@ -72,7 +72,7 @@ demo: programs
 	$(BUILD_DIRECTORY)/bin/pomona demo --base-port $(DEMO_BASE_PORT)
 
 install: build
-	cmake --install $(BUILD_DIRECTORY) --prefix "$(abspath $(PREFIX))"
+	cmake --install $(BUILD_DIRECTORY) --prefix "$(abspath $(PREFIX:~/%=$(HOME)/%))"
 
 package: build
 	@scripts/install-packages scripts/packaging-packages.txt

@@ -57,6 +57,30 @@ def test_package_follows_debian_policy(package):
     assert result.returncode == 0, result.stdout
 
 
+def test_links_of_the_packaged_manual_lead_to_packaged_files(root):
+    directory = root / "usr/share/doc/pomona"
+    for page in [*directory.glob("*.md"), *directory.glob("docs/**/*.md")]:
+        for target in re.findall(r"\]\(([^):#]+)[)#]", page.read_text()):
+            assert (page.parent / target).exists(), f"{page.name} links to {target}"
+
+
+def test_purge_disables_the_units(package, tmp_path):
+    run_tool("dpkg-deb", "--control", package, tmp_path / "control")
+    directory = tmp_path / "etc/systemd/system/multi-user.target.wants"
+    directory.mkdir(parents=True)
+    for name in ("pomonad@lax-1.service", "pomona-forward@lax-1.service", "ssh.service"):
+        (directory / name).symlink_to("unit")
+    run_tool(tmp_path / "control/postrm", "purge", env={"DPKG_ROOT": tmp_path, "PATH": os.environ["PATH"]})
+    assert [path.name for path in directory.iterdir()] == ["ssh.service"]
+
+
+def test_install_expands_a_tilde_that_the_shell_has_left():
+    commands = subprocess.run(["make", "--dry-run", "--assume-old=build", "install", "PREFIX=~/.local"],
+                              cwd=SOURCE_DIRECTORY, env={"PATH": os.environ["PATH"], "HOME": "/home/user"},
+                              capture_output=True, text=True, check=True, timeout=60).stdout
+    assert '--prefix "/home/user/.local"' in commands
+
+
 def test_systemd_accepts_the_unit(root):
     unit = (root / "usr/lib/systemd/system/pomonad@.service").read_text()
     instance = root / "pomonad@lax-1.service"

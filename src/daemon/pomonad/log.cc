@@ -1,7 +1,11 @@
 #include "daemon/pomonad/log.h"
 
 #include <spdlog/async.h>
+#include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
+#include <sys/stat.h>
+#include <syslog.h>
+#include <unistd.h>
 
 #include "core/model/overloaded.h"
 #include "daemon/transport/clock.h"
@@ -12,6 +16,28 @@ namespace {
 constexpr auto kSpdlogLevels =
     std::to_array({spdlog::level::debug, spdlog::level::info, spdlog::level::warn, spdlog::level::err});
 
+// journald takes the priority of a line from its prefix: see sd-daemon(3).
+class PriorityPrefix : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& message, const std::tm& /*time*/,
+              spdlog::memory_buf_t& line) override {
+    constexpr std::array kSyslogPriorities{LOG_DEBUG, LOG_INFO, LOG_WARNING, LOG_ERR};
+    const auto index = std::ranges::find(kSpdlogLevels, message.level) - kSpdlogLevels.begin();
+    fmt::format_to(std::back_inserter(line), "<{}>", kSyslogPriorities.at(static_cast<std::size_t>(index)));
+  }
+  [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<PriorityPrefix>();
+  }
+};
+
+// See systemd.exec(5). A process also inherits the variable if its output is redirected.
+bool is_stderr_journal() {
+  const char* stream = std::getenv("JOURNAL_STREAM");
+  struct stat status{};
+  return stream != nullptr && fstat(STDERR_FILENO, &status) == 0 &&
+         fmt::format("{}:{}", status.st_dev, status.st_ino) == stream;
+}
+
 }  // namespace
 
 Log::Log() : Log(std::make_shared<spdlog::sinks::stderr_sink_st>()) {}
@@ -20,7 +46,10 @@ Log::Log(std::shared_ptr<spdlog::sinks::sink> sink)
     : writer_(std::make_shared<spdlog::details::thread_pool>(kMaxQueuedEntryCount, 1)),
       logger_(std::make_shared<spdlog::async_logger>("pomonad", std::move(sink), writer_,
                                                      spdlog::async_overflow_policy::overrun_oldest)) {
-  logger_->set_pattern("time=%Y-%m-%dT%H:%M:%S.%fZ level=%l %v", spdlog::pattern_time_type::utc);
+  auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
+  formatter->add_flag<PriorityPrefix>('*').set_pattern(
+      fmt::format("{}time=%Y-%m-%dT%H:%M:%S.%fZ level=%l %v", is_stderr_journal() ? "%*" : ""));
+  logger_->set_formatter(std::move(formatter));
   logger_->set_level(spdlog::level::debug);
 }
 

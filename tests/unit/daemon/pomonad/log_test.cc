@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/sinks/dist_sink.h>
 #include <spdlog/sinks/ostream_sink.h>
+#include <sys/stat.h>
 
 #include <sstream>
 
@@ -27,6 +28,16 @@ TEST_F(LogOutput, EscapesTheMessageAndHonorsTheLevel) {
   log->write_entry(LogLevel::kDebug, "detail", "hidden");
   EXPECT_THAT(close_log(), EndsWith(R"( level=warning event=hello_refused message="a \"b\"\nlevel=error")"
                                     "\n"));
+}
+
+TEST_F(LogOutput, GivesJournaldThePriorityOfEachEntry) {
+  struct stat status{};
+  ASSERT_EQ(fstat(STDERR_FILENO, &status), 0);
+  setenv("JOURNAL_STREAM", fmt::format("{}:{}", status.st_dev, status.st_ino).c_str(), 1);
+  log.emplace(std::make_shared<spdlog::sinks::ostream_sink_st>(output));
+  unsetenv("JOURNAL_STREAM");
+  log->write_entry(LogLevel::kWarning, "adjacency_down", "");
+  EXPECT_THAT(close_log(), testing::StartsWith("<4>time="));
 }
 
 TEST_F(LogOutput, LimitsEachEventNameSeparatelyAndCountsWhatItDrops) {
