@@ -139,7 +139,8 @@ class ChangePredictor {
       : head_ends_(model), reloads_(reloads), has_optional_moves_(has_optional_moves) {}
 
   // Returns the tunnels that go down in each run. Some of its routers reload only after the others' moves.
-  std::set<std::set<TunnelIndex>> list_outcomes() && {
+  // Adds those that lose their standby to `unprotected`.
+  std::set<std::set<TunnelIndex>> list_outcomes(std::set<TunnelIndex>& unprotected) && {
     std::set<std::set<TunnelIndex>> outcomes;
     while (head_ends_.start_random_run()) {
       std::array<ReloadStep, 5> steps;
@@ -153,6 +154,11 @@ class ChangePredictor {
       std::ranges::for_each(steps, std::bind_front(&ChangePredictor::run_step, this));
       failing_.insert(head_ends_.get_victims().begin(), head_ends_.get_victims().end());
       std::erase_if(failing_, [this](TunnelIndex index) { return !model_.get_tunnels()[index].view->is_up; });
+      std::ranges::copy_if(head_ends_.get_changed_tunnels(), std::inserter(unprotected, unprotected.end()),
+                           [this](TunnelIndex index) {
+                             const ModelTunnel& tunnel = model_.get_tunnels()[index];
+                             return tunnel.lacks_standby() && !tunnel.view->standby_path.empty();
+                           });
       outcomes.insert(std::exchange(failing_, {}));
     }
     return outcomes;
@@ -299,14 +305,20 @@ ChangePrediction predict_change(const ReportedNetwork& current, const Topology& 
   const NetworkModel model(initial);
   const std::vector<RouterReload> reloads = list_reloads(change, rollout);
   // In a large network, the optional moves take so much effort that they allow only a few runs.
-  auto outcomes = ChangePredictor(model, reloads, /*has_optional_moves=*/false).list_outcomes();
-  outcomes.merge(ChangePredictor(model, reloads, /*has_optional_moves=*/true).list_outcomes());
+  std::set<TunnelIndex> unprotected;
+  auto outcomes = ChangePredictor(model, reloads, /*has_optional_moves=*/false).list_outcomes(unprotected);
+  outcomes.merge(ChangePredictor(model, reloads, /*has_optional_moves=*/true).list_outcomes(unprotected));
   std::set<TunnelIndex> failing;
   for (const std::set<TunnelIndex>& outcome : outcomes) {
     failing.insert(outcome.begin(), outcome.end());
   }
   for (const TunnelIndex index : failing) {
     prediction.failing_tunnels.push_back(model.get_tunnels()[index].get_name());
+  }
+  for (const TunnelIndex index : unprotected) {
+    if (!failing.contains(index)) {
+      prediction.unprotected_tunnels.push_back(model.get_tunnels()[index].get_name());
+    }
   }
   prediction.has_race = outcomes.size() > 1;
   return prediction;

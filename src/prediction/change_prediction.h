@@ -15,7 +15,9 @@ enum class Rollout : std::uint8_t {
 struct ChangePrediction {
   std::vector<TunnelName> failing_tunnels;  // Up now, and with some timing down at least briefly.
   std::vector<TunnelName> deleted_tunnels;  // Saved by a router that the topology lacks.
-  bool has_race = false;                    // With some timing, one of `failing_tunnels` stays up.
+  std::vector<TunnelName>
+      unprotected_tunnels;  // They stay up, but with some timing end without their standby.
+  bool has_race = false;    // With some timing, one of `failing_tunnels` stays up.
 };
 
 // A new link comes up unless one of its ends is among `silent_routers`.

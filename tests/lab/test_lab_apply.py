@@ -1,5 +1,7 @@
 """`pomona lab apply`: live changes of the topology."""
 import json
+import os
+import select
 import signal
 import subprocess
 import tomllib
@@ -240,6 +242,19 @@ def test_interrupted_apply_is_undone_or_reported_and_completed(ring, signal_numb
         ring.run("lab", "status")
     assert ring.fetch("r0", "status")["link_count"] == 2
     assert len(ring.list_process_ids()) == 3
+
+
+def test_apply_that_is_killed_after_it_stopped_a_removed_router_can_be_repeated(create_lab):
+    lab = create_lab(make_topology([*make_ring()["links"], make_link("r0", "r4")]))
+    process_id = next(router["pid"] for router in lab.read_inventory()["routers"] if router["name"] == "r4")
+    descriptor = os.pidfd_open(process_id)
+    command = [POMONA, "--lab", lab.directory, "lab", "apply", lab.write_topology(make_ring())]
+    with subprocess.Popen(command) as process:
+        select.select([descriptor], [], [], 60)
+        process.kill()
+    os.close(descriptor)
+    apply_topology(lab, make_ring())
+    lab.run("check", "--wait", "--all-up")
 
 
 def test_interrupted_forced_change_stops_no_router(create_lab):

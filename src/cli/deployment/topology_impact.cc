@@ -50,12 +50,14 @@ TopologyImpact predict_topology_impact(Application& application, const Topology&
         "it may help to roll out first what adds a path or lifts a restriction");
   }
   return {std::move(prediction.failing_tunnels), std::move(prediction.deleted_tunnels),
-          list_new_orphans(current, unanswered.empty(), topology), std::move(unanswered)};
+          list_new_orphans(current, unanswered.empty(), topology), std::move(unanswered),
+          std::move(prediction.unprotected_tunnels)};
 }
 
 void require_no_impact(const TopologyImpact& impact, std::string_view remedy) {
   CommandError error{.code = ErrorCode::kRefused, .blocking_tunnels = impact.deleted_tunnels};
   std::ranges::copy(impact.failing_tunnels, std::back_inserter(error.blocking_tunnels));
+  std::ranges::copy(impact.unprotected_tunnels, std::back_inserter(error.blocking_tunnels));
   if (error.blocking_tunnels.empty() && impact.orphans.empty()) {
     return;
   }
@@ -69,6 +71,10 @@ void require_no_impact(const TopologyImpact& impact, std::string_view remedy) {
   }
   error.message = fmt::format("the change would take {} tunnel(s) down, and delete {} with their head-end",
                               impact.failing_tunnels.size(), impact.deleted_tunnels.size());
+  if (!impact.unprotected_tunnels.empty()) {
+    error.message +=
+        fmt::format(". It would leave {} without a standby path", impact.unprotected_tunnels.size());
+  }
   if (!impact.orphans.empty()) {
     error.message += fmt::format(
         ". It would void {} saved constraint(s) or drain(s): {}. To rename an SRLG or a group, add the new "

@@ -11,6 +11,7 @@ struct TopologyImpact {
   std::vector<TunnelName> deleted_tunnels;  // Saved by a router that the topology lacks.
   std::vector<Orphan> orphans;              // Saved constraints and drains whose names the topology lacks.
   RouterErrors unanswered;                  // Their tunnels are missing from the lists.
+  std::vector<TunnelName> unprotected_tunnels;  // They lose their standby path for good.
 };
 
 TopologyImpact predict_topology_impact(Application& application, const Topology& topology);

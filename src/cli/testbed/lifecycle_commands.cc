@@ -101,12 +101,13 @@ void erase_removed_logs(Application& application, const DeploymentPlan& plan,
 ExitStatus run_apply(Application& application, const LifecycleOptions& options) {
   Topology topology = require_value(read_topology(options.topology_path));
   const FileDescriptor lock = lock_existing_lab(application);
-  const Lab lab = load_lab(application);
+  const Lab lab = finish_interrupted_starts(load_lab(application));
   require_same_wiring(lab, topology);
   const TopologyImpact impact = predict_topology_impact(application, topology);
   TopologyImpact unpermitted = impact;
   if (options.is_forced) {
     unpermitted.failing_tunnels.clear();
+    unpermitted.unprotected_tunnels.clear();
     unpermitted.orphans.clear();
   }
   if (options.accepts_data_loss) {

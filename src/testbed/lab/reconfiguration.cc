@@ -79,15 +79,6 @@ void restart_routers(Lab& lab, const RouterConfigs& configs) {
   }
 }
 
-Lab finish_interrupted_starts(Lab lab) {
-  const std::vector<std::string> routers = std::exchange(lab.settings.starting_routers, {});
-  RouterConfigs configs = routers.empty() ? RouterConfigs() : read_local_configs(lab);
-  std::erase_if(configs, [&](const auto& entry) { return std::ranges::count(routers, entry.first) == 0; });
-  restart_routers(lab, configs);
-  wait_until_ready(lab, list_names(configs));
-  return lab;
-}
-
 bool is_restart_permitted(const ReloadRefusal& refusal, const Lab& next, ChangeConsent consent) {
   const auto is_removed = [&](const std::string& router) { return !next.plan.routers.contains(router); };
   const std::vector<TunnelName>& tunnels = refusal.error.blocking_tunnels;
@@ -166,8 +157,16 @@ std::vector<std::string> list_startable_routers(const Lab& lab, const RouterConf
 
 }  // namespace
 
-ReconfigurationResult reconfigure_lab(const Lab& saved_lab, Topology topology, ChangeConsent consent) {
-  const Lab lab = finish_interrupted_starts(saved_lab);
+Lab finish_interrupted_starts(Lab lab) {
+  const std::vector<std::string> routers = std::exchange(lab.settings.starting_routers, {});
+  RouterConfigs configs = routers.empty() ? RouterConfigs() : read_local_configs(lab);
+  std::erase_if(configs, [&](const auto& entry) { return std::ranges::count(routers, entry.first) == 0; });
+  restart_routers(lab, configs);
+  wait_until_ready(lab, list_names(configs));
+  return lab;
+}
+
+ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology, ChangeConsent consent) {
   Lab next = make_next_lab(lab, std::move(topology));
   const FaultState faults = read_faults(next);
   const ConfigDifference difference = compare_labs(lab, next, faults);
@@ -188,11 +187,14 @@ ReconfigurationResult reconfigure_lab(const Lab& saved_lab, Topology topology, C
   replace_replicas(transition, difference.replicas);
   wait_for_remote_owners(lab, next);
   const std::vector<std::string> removed_routers = list_names(difference.removed);
+  // If this process is killed now, the next call starts them again, and can then go to either topology.
+  transition.settings.starting_routers = removed_routers;
+  save_lab(transition);
   stop_routers(lab.directory, removed_routers);
+  save_lab(next);
   for (const std::string& router : removed_routers) {
     remove(lab.directory.get_router_files(router).config);
   }
-  save_lab(next);
   write_cuts(lab.directory, faults.list_link_actions());
   wait_until_ready(next, list_startable_routers(next, difference.added));
   return {list_names(difference.added), list_names(difference.changed), removed_routers};

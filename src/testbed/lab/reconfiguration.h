@@ -17,11 +17,14 @@ struct ChangeConsent {
   bool permits_deletions = false;  // So is a removed router, if those tunnels all go with their head-ends.
 };
 
+// Starts the routers that a killed reconfigure_lab has left stopped. It must precede the next call.
+Lab finish_interrupted_starts(Lab lab);
+
 // Starts the new local routers, reloads the changed ones, moves replicas, and then stops the removed ones,
 // whose data directories stay. Cuts and loads stay in force.
 //
 // Meanwhile the directory records the routers and links of both topologies, and LabSettings::is_changing. So
 // after a failure at any step, a call with any topology completes the change or undoes it.
-ReconfigurationResult reconfigure_lab(const Lab& saved_lab, Topology topology, ChangeConsent consent);
+ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology, ChangeConsent consent);
 
 }  // namespace pomona
