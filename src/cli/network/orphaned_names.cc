@@ -25,7 +25,8 @@ NetworkNames list_topology_names(const Topology& topology) {
     names.routers.insert(router.name);
   }
   for (const TopologyLink& link : topology.links) {
-    names.add_link_groups(link);
+    names.add_link_groups(make_link_settings(link, link.a));
+    names.add_link_groups(make_link_settings(link, link.b));
   }
   return names;
 }

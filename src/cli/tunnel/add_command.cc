@@ -55,6 +55,14 @@ std::string find_head_end(Application& application, const AddOptions& options) {
   return routers.front();
 }
 
+TunnelSpec sort_unordered_lists(TunnelSpec spec) {
+  for (auto* list : {&spec.prefixes, &spec.constraints.exclude_srlgs, &spec.constraints.include_admin_groups,
+                     &spec.constraints.exclude_admin_groups}) {
+    std::ranges::sort(*list);
+  }
+  return spec;
+}
+
 // A customer's circuit may happen to have the same name. The PUT is conditional on what this has read.
 Addition prepare_addition(Application& application, const AddOptions& options, TunnelName tunnel,
                           TunnelSpec spec) {
@@ -66,7 +74,10 @@ Addition prepare_addition(Application& application, const AddOptions& options, T
   if (!previous && previous.error().code == ErrorCode::kNotFound) {
     return {std::move(tunnel), std::move(spec)};
   }
-  if (require_value(previous).spec != spec && !options.allows_replacement) {
+  if (sort_unordered_lists(require_value(previous).spec) == sort_unordered_lists(spec)) {
+    spec = previous->spec;
+  }
+  if (previous->spec != spec && !options.allows_replacement) {
     throw CliError(ExitStatus::kFailed,
                    fmt::format("{}/{} exists with other values; use `tunnel set`, or --replace",
                                tunnel.head_end, tunnel.name));

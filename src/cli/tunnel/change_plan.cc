@@ -207,6 +207,8 @@ class ChangePlanner {
       if (const auto error = find_spec_error(request.head_end, request.name, request.spec)) {
         add_problem(rows_[index], "with the saved values of the absent columns, " + *error);
       }
+    } else if (const auto error = find_spec_error(request.head_end, request.name, request.spec)) {
+      add_problem(rows_[index], *error);
     }
     change_indexes_.emplace(name, changes_.size());
     changes_.push_back({.submission = {.row_index = index,

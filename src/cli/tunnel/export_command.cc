@@ -15,6 +15,19 @@ struct ExportOptions {
   bool is_partial_accepted = false;
 };
 
+// A link uses the larger value of its two ends, and an end without one has its router's, which is taken to be
+// the default.
+LinkTimers combine_link_timers(const LinkTimers& first, const LinkTimers& second) {
+  const auto combine = [&](std::optional<std::uint32_t> LinkTimers::* field, Duration default_value) {
+    const std::optional<std::uint32_t> larger_ms = std::max(first.*field, second.*field);
+    const bool is_used =
+        (first.*field && second.*field) || std::chrono::milliseconds(larger_ms.value_or(0)) > default_value;
+    return is_used ? larger_ms : std::nullopt;
+  };
+  return {combine(&LinkTimers::keepalive_interval_ms, Timers{}.keepalive_interval),
+          combine(&LinkTimers::hold_time_ms, Timers{}.hold_time)};
+}
+
 // Adds what `router` configures. Until the other end is added, both directions have these values.
 void add_link_end(std::map<std::string, TopologyLink>& links, const std::string& router,
                   const LinkView& view) {
@@ -31,9 +44,7 @@ void add_link_end(std::map<std::string, TopologyLink>& links, const std::string&
                           view.admin_groups};
   const LinkDirection other = is_new ? own : get_link_direction(link, view.neighbor);
   set_link_directions(link, router == a ? own : other, router == a ? other : own);
-  // A link uses the larger value of its two ends.
-  link.timers = {std::max(link.timers.keepalive_interval_ms, view.timers.keepalive_interval_ms),
-                 std::max(link.timers.hold_time_ms, view.timers.hold_time_ms)};
+  link.timers = is_new ? view.timers : combine_link_timers(link.timers, view.timers);
   for (const std::string& srlg : view.srlgs) {
     if (std::ranges::count(link.srlgs, srlg) == 0) {
       link.srlgs.push_back(srlg);

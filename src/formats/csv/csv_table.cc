@@ -194,6 +194,7 @@ class TableBuilder {
     const std::size_t first_field = *field_indices_[column];
     if (repeated_field_indices_.empty()) {
       repeated_field_indices_.resize(columns_.size());
+      table_.is_repeated.resize(columns_.size());
       for (const std::vector<std::string>& row : title_rows_) {
         if (std::array titles{find_merged_cell(row, first_field), find_merged_cell(row, field)};
             titles[0] != titles[1]) {
@@ -209,6 +210,7 @@ class TableBuilder {
                       "it an unrelated title",
                       columns_[column].name, header_[first_field], header_[field]));
     }
+    table_.is_repeated[column] = true;
     return {};
   }
 

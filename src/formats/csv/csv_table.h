@@ -44,6 +44,7 @@ struct CsvTable {
   std::vector<std::string> header_names;
   std::vector<std::string> header_titles;    // The same as the file spells them, for error messages.
   std::vector<std::string> ignored_columns;  // Not requested. Show them, since one may be a misspelling.
+  std::vector<bool> is_repeated;             // By column, or empty if none is.
   // The titles above the two occurrences of the first repeated column, from the last row in which they
   // differ.
   std::array<std::string, 2> group_titles;

@@ -148,6 +148,7 @@ class LinkTableBuilder {
   Status add_reverse_edge(const CsvTable& table, const CsvRow& row, SourceElement& edge) {
     std::vector<std::string> cells = row.repeated_cells;
     bool has_other_value = false;
+    bool lacks_value = false;
     for (std::size_t index = 0; index < cells.size(); ++index) {
       if (keys_[index] == "a" || keys_[index] == "b") {
         if (const std::string end = normalize_text(std::exchange(cells[index], ""));
@@ -157,7 +158,12 @@ class LinkTableBuilder {
               table.header_titles[index], end));
         }
       }
+      lacks_value = lacks_value || (table.is_repeated[index] && row.repeated_cells[index].empty() &&
+                                    !row.cells[index].empty() && keys_[index] != "a" && keys_[index] != "b");
       has_other_value = has_other_value || (!cells[index].empty() && cells[index] != row.cells[index]);
+    }
+    if (lacks_value) {
+      graph_.rows_with_copied_cells.push_back(edge.get_location());
     }
     if (has_other_value) {
       SourceElement& reverse = graph_.reverse_edges.emplace(graph_.edges.size(), edge).first->second;

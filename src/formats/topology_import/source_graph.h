@@ -57,6 +57,7 @@ struct SourceGraph {
   // By index in `edges`: the edge with the values of a table's repeated columns, where those differ.
   std::map<std::size_t, SourceElement> reverse_edges;
   bool has_named_directions = false;  // The table says that its repeated columns are those of a direction.
+  std::vector<std::string> rows_with_copied_cells;  // A repeated column is empty, and the first one is not.
   std::vector<std::string> ignored_columns;
   std::vector<std::string> ignored_rows;
 };

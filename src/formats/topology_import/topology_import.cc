@@ -66,6 +66,9 @@ void list_ignored_values(const SourceGraph& graph, const ImportOptions& options,
   for (const std::string& row : graph.ignored_rows) {
     assumptions.add_case("Rows above the header are ignored", row);
   }
+  for (const std::string& row : graph.rows_with_copied_cells) {
+    assumptions.add_case("Empty cells of repeated columns take the values of the other direction", row);
+  }
   for (const std::string& column : graph.ignored_columns) {
     assumptions.add_name(edge_statement, column);
   }

@@ -163,10 +163,12 @@ std::string_view find_header_unit(std::string_view header_name) {
   return "";
 }
 
-// `formats` and `titles` have one entry for each of `cells`.
+// `formats` and `titles` have one entry for each of `cells`. With `may_have_saved_partner`, the caller checks
+// the diversity.
 tl::expected<TunnelRequest, std::string> parse_tunnel_request(const std::vector<std::string>& cells,
                                                               std::span<const NumberFormat> formats,
-                                                              std::span<const std::string> titles) {
+                                                              std::span<const std::string> titles,
+                                                              bool may_have_saved_partner) {
   TunnelRequest request;
   for (std::size_t index = 0; index < cells.size(); ++index) {
     const TunnelColumn& column = kTunnelColumns.at(index);
@@ -179,7 +181,11 @@ tl::expected<TunnelRequest, std::string> parse_tunnel_request(const std::vector<
   if (auto error = find_name_error("head_end", request.head_end)) {
     return tl::unexpected(std::move(*error));
   }
-  if (auto error = find_spec_error(request.head_end, request.name, request.spec)) {
+  TunnelSpec checked_spec = request.spec;
+  if (may_have_saved_partner) {
+    checked_spec.constraints.diversity = Diversity::kLink;
+  }
+  if (auto error = find_spec_error(request.head_end, request.name, checked_spec)) {
     return tl::unexpected(std::move(*error));
   }
   return request;
@@ -195,6 +201,24 @@ bool has_tunnel_cells(std::span<const std::string> cells, std::string_view bandw
          (has_bandwidth('.') || has_bandwidth(','));
 }
 
+// Text from a web page or an e-mail may have no-break and zero-width spaces around it.
+void strip_pasted_spaces(std::string& cell) {
+  constexpr std::array<std::string_view, 6> kPastedSpaces{"\u00a0", "\u2007", "\u2009",
+                                                          "\u200b", "\u202f", "\u3000"};
+  std::string_view text = cell;
+  const auto strip_space = [&text](std::string_view space) {
+    const std::size_t old_size = text.size();
+    text.remove_prefix(text.starts_with(space) ? space.size() : 0);
+    text.remove_suffix(text.ends_with(space) ? space.size() : 0);
+    return text.size() < old_size;
+  };
+  if (std::ranges::any_of(kPastedSpaces, strip_space)) {
+    while (strip_space(" ") || std::ranges::any_of(kPastedSpaces, strip_space)) {
+    }
+    cell = std::string(text);
+  }
+}
+
 // Converts the rows while they are read, and keeps none after an invalid one.
 class TableConverter {
  public:
@@ -205,12 +229,22 @@ class TableConverter {
     for (std::size_t index = formats_.size(); index < header.header_names.size(); ++index) {
       formats_.push_back({decimal_mark_, find_header_unit(header.header_names[index])});
     }
+    // A backup keeps every character of a saved value.
+    const bool is_written_by_person = make_router_name_ != nullptr;
+    if (is_written_by_person) {
+      std::ranges::for_each(row.cells, strip_pasted_spaces);
+    }
     for (std::string& router : std::span(row.cells).subspan(kHeadEndColumnIndex, 2)) {
-      if (make_router_name_ != nullptr && !is_valid_name(router)) {
+      if (is_written_by_person && !is_valid_name(router)) {
         router = table_.router_names.emplace(router, make_router_name_(router)).first->second;
       }
     }
-    auto request = parse_tunnel_request(row.cells, formats_, header.header_titles);
+    const auto partner_column = std::ranges::find(
+        kTunnelColumns, "diverse_from", [](const TunnelColumn& column) { return column.column.name; });
+    const bool has_partner_column =
+        !header.header_names[static_cast<std::size_t>(partner_column - kTunnelColumns.begin())].empty();
+    auto request = parse_tunnel_request(row.cells, formats_, header.header_titles,
+                                        is_written_by_person && !has_partner_column);
     if (!request) {
       errors_.push_back(fmt::format("row {}: {}", row.number, request.error()));
     } else if (const auto [first, is_new] =
@@ -318,7 +352,7 @@ TunnelRequest keep_absent_fields(TunnelRequest request, const TunnelColumnSet& c
       column.copy_field(source, request);
     }
   }
-  if (request.spec.constraints.diverse_from.empty()) {
+  if (request.spec.constraints.diverse_from.empty() && !columns.contains("diversity")) {
     request.spec.constraints.diversity = Diversity::kLink;
   }
   return request;
