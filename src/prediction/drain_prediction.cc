@@ -109,8 +109,11 @@ class DrainPredictor {
   DrainObstacle find_obstacle(TunnelIndex index) {
     const ModelTunnel& tunnel = model_.get_tunnels()[index];
     const TunnelSpec& spec = tunnel.view->spec;
+    const bool is_standby = model_.list_drained_edges(tunnel.edges).empty();
     const auto make_obstacle = [&](ReasonCode code, std::string_view requirement) {
-      return DrainObstacle{{code, fmt::format("no undrained path to {} {}", spec.tail_end, requirement)}};
+      return DrainObstacle{
+          {code, fmt::format("{}no undrained path to {} {}",
+                             is_standby ? "only the standby path stays: " : "", spec.tail_end, requirement)}};
     };
     for (const auto& [constraints, reason] : list_constraint_steps(spec.constraints)) {
       const ResolvedConstraints resolved = resolve_constraints(constraints);
@@ -128,14 +131,15 @@ class DrainPredictor {
       return make_obstacle(ReasonCode::kDiversity,
                            "is diverse from " + model_.get_tunnels()[tunnel.partners.front()].view->name);
     }
-    if (model_.list_drained_edges(tunnel.edges).empty() &&
-        !find_protected_pair(finder_, view_, query.get())) {
+    if (is_standby && !find_protected_pair(finder_, view_, query.get())) {
       return make_obstacle(ReasonCode::kDiversity, "can be the standby path");
     }
     DrainObstacle obstacle = make_obstacle(ReasonCode::kInsufficientBandwidth,
                                            fmt::format("has {} Mbit/s free", spec.bandwidth_mbps));
     query.get().level = AdmissionLevel::kPreempt;
-    if (const std::optional<Path> path = finder_.find_path(view_, query.get())) {
+    if (const std::optional<Path> path = is_standby
+                                             ? find_disjoint_path(finder_, view_, query.get(), tunnel.edges)
+                                             : finder_.find_path(view_, query.get())) {
       for (const TunnelIndex victim :
            model_.find_victims(index, spec, path->edges).value_or(std::vector<TunnelIndex>())) {
         obstacle.blocking_tunnels.push_back(model_.get_tunnels()[victim].get_name());

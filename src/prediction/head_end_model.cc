@@ -146,30 +146,51 @@ bool HeadEndModel::signal_paths(const ModelSetup& setup, std::span<const EdgeInd
   const TunnelView& view = *get_request(setup).view;
   EdgeList edges(standby_edges.begin(), standby_edges.end());
   edges.insert(edges.end(), active_edges.begin(), active_edges.end());
-  const auto lacks_bandwidth = [&](EdgeIndex edge) {
-    return model_.get_missing_mbps(setup.index, view.spec.bandwidth_mbps, edge) > 0;
+  // Each LSP claims its own victims. Only if the other one is late do its victims count as gone.
+  std::map<TunnelIndex, EdgeList> lost_edges;
+  const auto claim_victims = [&](std::span<const EdgeIndex> lsp_edges) {
+    EdgeList full_edges;
+    std::ranges::copy_if(lsp_edges, std::back_inserter(full_edges), [&](EdgeIndex edge) {
+      return model_.get_missing_mbps(setup.index, view.spec.bandwidth_mbps, edge) > 0;
+    });
+    if (full_edges.empty()) {
+      return true;
+    }
+    const auto victims = may_preempt ? model_.find_victims(setup.index, view.spec, lsp_edges) : std::nullopt;
+    for (const TunnelIndex victim : victims.value_or(std::vector<TunnelIndex>())) {
+      lost_edges[victim].insert(lost_edges[victim].end(), full_edges.begin(), full_edges.end());
+    }
+    return victims.has_value();
   };
-  EdgeList full_edges;
-  std::ranges::copy_if(edges, std::back_inserter(full_edges), lacks_bandwidth);
-  std::optional<std::vector<TunnelIndex>> victims(std::in_place);
-  if (!full_edges.empty()) {
-    victims = may_preempt ? model_.find_victims(setup.index, view.spec, edges) : std::nullopt;
-  }
-  if (!victims) {
+  const auto preempt_victims = [&] {
+    for (const auto& [victim, full_edges] : std::exchange(lost_edges, {})) {
+      release_lost_paths(
+          victim, [&, &lost = full_edges](EdgeIndex edge) { return std::ranges::count(lost, edge) > 0; });
+      record_shortage();
+      preempting_priority_ = std::min(preempting_priority_, view.spec.priority);
+      recent_victims_.push_back(victim);
+      if (!initial_.get_tunnels()[victim].edges.empty()) {
+        victims_.insert(victim);
+      }
+    }
+  };
+  if (!claim_victims(standby_edges) || !claim_victims(active_edges)) {
     return false;
   }
-  for (const EdgeIndex edge : full_edges) {
-    preemptions_.emplace(edge, setup.index);
-  }
-  for (const TunnelIndex victim : *victims) {
-    release_lost_paths(victim, [&](EdgeIndex edge) { return std::ranges::count(full_edges, edge) > 0; });
-    record_shortage();
-    preempting_priority_ = std::min(preempting_priority_, view.spec.priority);
-    recent_victims_.push_back(victim);
-    if (!initial_.get_tunnels()[victim].edges.empty()) {
-      victims_.insert(victim);
+  for (const EdgeIndex edge :
+       may_preempt ? std::span<const EdgeIndex>(edges) : std::span<const EdgeIndex>()) {
+    if (model_.get_missing_mbps(setup.index, view.spec.bandwidth_mbps, edge) > 0) {
+      preemptions_.emplace(edge, setup.index);
     }
   }
+  if (!lost_edges.empty() && !standby_edges.empty() && draw_deviation()) {
+    const bool is_standby_first = draw_fraction() < 0.5;
+    lost_edges.clear();
+    claim_victims(is_standby_first ? standby_edges : active_edges);
+    preempt_victims();
+    claim_victims(is_standby_first ? active_edges : standby_edges);
+  }
+  preempt_victims();
   if (setup.request != nullptr) {
     replace_request(setup.index, view);
   }
@@ -397,7 +418,8 @@ bool HeadEndModel::signal_suggestion(const ModelSetup& setup, std::span<const Ed
 
 bool HeadEndModel::set_up_path(const ModelSetup& setup, AdmissionLevel level, bool may_move_partners) {
   if (needs_pair(setup)) {
-    return set_up_pair(setup, level);
+    return set_up_pair(setup, level) ||
+           (may_move_partners && move_partners(setup, level, /*avoids_drains=*/false));
   }
   const bool may_preempt = level == AdmissionLevel::kPreempt;
   ModelQuery query(model_, setup.index, get_request(setup));
@@ -425,7 +447,7 @@ std::vector<TunnelIndex> HeadEndModel::list_movable_partners(const ModelSetup& s
 
 std::string HeadEndModel::explain_impossible_swap(const ModelSetup& setup) {
   const std::vector<TunnelIndex> partners = list_movable_partners(setup);
-  if (partners.empty() || model_.get_tunnels()[setup.index].edges.empty()) {
+  if (partners.empty() || model_.get_tunnels()[setup.index].edges.empty() || needs_pair(setup)) {
     return {};
   }
   ModelQuery query(model_, setup.index, get_request(setup), partners);
@@ -433,8 +455,8 @@ std::string HeadEndModel::explain_impossible_swap(const ModelSetup& setup) {
     query.add_partner_credits(model_.get_tunnels()[partner]);
   }
   complete_query(query, setup, AdmissionLevel::kPreempt).allows_credited_drained = false;
-  const std::optional<DiverseSet> set = choose_diverse_set(get_request(setup), query.get(), partners,
-                                                           {&setup.index, 1}, /*credits_swapped=*/true);
+  const std::optional<DiverseSet> set =
+      choose_diverse_set(setup, query.get(), partners, {&setup.index, 1}, /*credits_swapped=*/true);
   return set && !set->partner_paths.empty()
              ? describe_impossible_swap(
                    model_.get_tunnels()[partners[set->partner_paths.front().first]].view->name)
@@ -452,7 +474,7 @@ bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, 
   if (avoids_drains) {
     query.allows_drained = query.allows_credited_drained = false;
   }
-  std::optional<DiverseSet> set = choose_diverse_set(tunnel, query, partners);
+  std::optional<DiverseSet> set = choose_diverse_set(setup, query, partners);
   if (!set) {  // The partners may move first, which frees their bandwidth.
     ModelQuery credited(model_, setup.index, tunnel, partners);
     complete_query(credited, setup, level).allows_drained = query.allows_drained;
@@ -460,7 +482,7 @@ bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, 
       credited.add_partner_credits(model_.get_tunnels()[partner]);
     }
     credited.get().allows_credited_drained = false;
-    set = choose_diverse_set(tunnel, credited.get(), partners);
+    set = choose_diverse_set(setup, credited.get(), partners);
   }
   const auto move_partner = [&](const auto& move) {
     return signal_path({partners[move.first], SetupKind::kPartnerMove}, move.second.edges);
@@ -468,21 +490,24 @@ bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, 
   const bool may_preempt = level == AdmissionLevel::kPreempt;
   if (set) {
     return std::ranges::all_of(set->partner_paths, move_partner) &&
-           signal_path(setup, set->first.edges, may_preempt);
+           (set->standby ? signal_paths(setup, set->first.edges, set->standby->edges, may_preempt)
+                         : signal_path(setup, set->first.edges, may_preempt));
   }
   // In a swap, the partners hold their present paths until the tunnel has its new one.
-  set = model_.get_tunnels()[setup.index].edges.empty()
+  set = model_.get_tunnels()[setup.index].edges.empty() || needs_pair(setup)
             ? std::nullopt
-            : choose_diverse_set(tunnel, query, partners, {&setup.index, 1});
+            : choose_diverse_set(setup, query, partners, {&setup.index, 1});
   return set && signal_path(setup, set->first.edges, may_preempt) &&
          std::ranges::all_of(set->partner_paths, move_partner);
 }
 
 // The search for a set returns the first solution, which ties decide, and not the best one.
-std::optional<DiverseSet> HeadEndModel::choose_diverse_set(const ModelTunnel& request, PathQuery query,
+std::optional<DiverseSet> HeadEndModel::choose_diverse_set(const ModelSetup& setup, PathQuery query,
                                                            std::span<const TunnelIndex> partners,
                                                            std::span<const TunnelIndex> swapped,
                                                            bool credits_swapped) {
+  const ModelTunnel& request = get_request(setup);
+  const auto find_set = needs_pair(setup) ? find_protected_diverse_set : find_diverse_set;
   std::vector<std::span<const EdgeIndex>> present_paths(partners.size());
   std::ranges::transform(partners, present_paths.begin(),
                          [this](TunnelIndex index) { return std::span(model_.get_tunnels()[index].edges); });
@@ -504,12 +529,15 @@ std::optional<DiverseSet> HeadEndModel::choose_diverse_set(const ModelTunnel& re
     for (const TunnelIndex other : model_.get_tunnels()[partners[index]].partners) {
       if (const auto match = std::ranges::find(partners, other); match != partners.end()) {
         result.diverse_indexes.push_back(static_cast<std::size_t>(match - partners.begin()));
+        if (model_.get_required_diversity(model_.get_tunnels()[partners[index]], other) == Diversity::kNode) {
+          result.node_diverse_indexes.push_back(result.diverse_indexes.back());
+        }
       }
     }
     return result;
   };
   std::optional<DiverseSet> set =
-      find_diverse_set(finder_, view_, query, present_paths, make_partner_query, diversities);
+      find_set(finder_, view_, query, present_paths, make_partner_query, diversities);
   while (set && draw_deviation()) {
     if (const std::size_t choice = random_() % (set->partner_paths.size() + 1); choice == 0) {
       exclude_random_edge(set->first.edges, own_exclusions, query);
@@ -518,7 +546,7 @@ std::optional<DiverseSet> HeadEndModel::choose_diverse_set(const ModelTunnel& re
       partner_exclusions[index].push_back(path.edges[random_() % path.edges.size()]);
     }
     std::optional<DiverseSet> other =
-        find_diverse_set(finder_, view_, query, present_paths, make_partner_query, diversities);
+        find_set(finder_, view_, query, present_paths, make_partner_query, diversities);
     if (!other) {
       break;
     }

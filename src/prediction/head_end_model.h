@@ -152,7 +152,7 @@ class HeadEndModel {
   [[nodiscard]] std::vector<TunnelIndex> list_movable_partners(const ModelSetup& setup) const;
   // The partners may take the present path of the tunnel in `swapped`, and with `credits_swapped` its
   // bandwidth.
-  std::optional<DiverseSet> choose_diverse_set(const ModelTunnel& request, PathQuery query,
+  std::optional<DiverseSet> choose_diverse_set(const ModelSetup& setup, PathQuery query,
                                                std::span<const TunnelIndex> partners,
                                                std::span<const TunnelIndex> swapped = {},
                                                bool credits_swapped = false);

@@ -19,9 +19,14 @@ std::optional<ProtectedPair> complete_pair(PathFinder& finder, const BandwidthVi
   if (!is_valid(kept_edges)) {
     return std::nullopt;
   }
-  const bool keeps_both = keeps_active && !query.allows_drained && is_valid(tunnel.standby_edges);
-  const std::optional<Path> other = keeps_both ? describe_path(view, query, tunnel.standby_edges)
-                                               : find_disjoint_path(finder, view, query, kept_edges);
+  const bool may_keep_both = keeps_active && !query.allows_drained && is_valid(tunnel.standby_edges);
+  const auto preemption_count = may_keep_both ? count_preempting_edges(view, query, tunnel.standby_edges) : 0;
+  std::optional<Path> other = may_keep_both && preemption_count == 0
+                                  ? std::nullopt
+                                  : find_disjoint_path(finder, view, query, kept_edges);
+  if (may_keep_both && (!other || preemption_count <= count_preempting_edges(view, query, other->edges))) {
+    other = describe_path(view, query, tunnel.standby_edges);
+  }
   if (!other) {
     return std::nullopt;
   }
@@ -49,7 +54,7 @@ bool HeadEndModel::needs_pair(const ModelSetup& setup) const {
   }
   const ModelTunnel& tunnel = model_.get_tunnels()[setup.index];
   TunnelSpec spec = get_request(setup).view->spec;
-  return !tunnel.lacks_standby() ||
+  return !tunnel.is_saved || !tunnel.standby_edges.empty() ||
          std::exchange(spec.bandwidth_mbps, tunnel.view->spec.bandwidth_mbps) >=
              tunnel.view->spec.bandwidth_mbps ||
          needs_new_lsp(std::move(spec), tunnel.view->spec);
@@ -79,12 +84,25 @@ std::optional<ProtectedPair> HeadEndModel::choose_pair(
     TunnelIndex index, PathQuery query, bool keeps_active,
     const std::function<bool(const ProtectedPair&)>& is_acceptable) {
   const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  const auto count_preemptions = [&](const ProtectedPair& pair) {
+    return count_preempting_edges(view_, query, pair.active.edges) +
+           count_preempting_edges(view_, query, pair.standby.edges);
+  };
   const auto search_pair = [&] {
     std::optional<ProtectedPair> pair = complete_pair(finder_, view_, query, tunnel, keeps_active);
-    if (!pair || !is_acceptable(*pair)) {
-      pair = find_protected_pair(finder_, view_, query);
+    if (pair && !is_acceptable(*pair)) {
+      pair.reset();
     }
-    return pair && is_acceptable(*pair) ? pair : std::nullopt;
+    if (pair && count_preemptions(*pair) == 0) {
+      return pair;
+    }
+    const std::optional<ProtectedPair> other =
+        query.level == AdmissionLevel::kUncongested
+            ? find_pair_for_optional_move(finder_, view_, query, tunnel.standby_edges)
+            : find_protected_pair(finder_, view_, query);
+    return other && is_acceptable(*other) && (!pair || count_preemptions(*other) < count_preemptions(*pair))
+               ? other
+               : pair;
   };
   std::optional<ProtectedPair> pair = search_pair();
   if (!pair) {

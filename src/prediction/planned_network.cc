@@ -1,9 +1,8 @@
 #include "prediction/planned_network.h"
 
 #include <algorithm>
-#include <cmath>
 
-#include "prediction/head_end_model.h"
+#include "prediction/random_schedule.h"
 
 namespace pomona {
 namespace {
@@ -11,8 +10,6 @@ namespace {
 struct PlannedRequest {
   std::vector<std::string> previous_path;
   std::vector<std::string> previous_standby_path;
-  bool is_added = false;
-  bool is_changed = false;
 };
 
 // Releases every path, applies `changes`, and returns an entry for each tunnel that remains.
@@ -27,32 +24,15 @@ std::vector<PlannedRequest> apply_changes(PlannedNetwork& network, const Planned
       link.is_up &= !changes.down_links.contains(link.name);
     }
   }
-  std::map<TunnelName, std::pair<TunnelView, PlannedRequest>> tunnels;
-  for (TunnelView& view : std::exchange(state.tunnels, {})) {
-    const double grown_mbps =
-        static_cast<double>(view.spec.bandwidth_mbps) * (1 + (changes.growth_percent / 100));
-    view.spec.bandwidth_mbps = std::clamp<Mbps>(std::llround(grown_mbps), 1, kMaxMbps);
-    PlannedRequest request{std::exchange(view.path, {}), std::exchange(view.standby_path, {}), false,
-                           changes.growth_percent != 0};
-    TunnelName name{view.head_end, view.name};
-    tunnels.emplace(std::move(name), std::pair(std::move(view), std::move(request)));
-  }
-  for (const TunnelRequest& added : changes.added_tunnels) {
-    const auto [entry, is_new] = tunnels.try_emplace({added.head_end, added.name});
-    auto& [view, request] = entry->second;
-    view = {.name = added.name, .head_end = added.head_end, .spec = added.spec};
-    request.is_added = is_new;
-    request.is_changed = true;
-  }
   std::vector<PlannedRequest> requests;
-  for (auto& [name, entry] : tunnels) {
-    auto& [view, request] = entry;
+  for (TunnelView& view : std::exchange(state.tunnels, {})) {
+    PlannedRequest request{std::exchange(view.path, {}), std::exchange(view.standby_path, {})};
     view.is_up = false;
     if (routers.contains(view.head_end) && routers.contains(view.spec.tail_end)) {
       state.tunnels.push_back(std::move(view));
       requests.push_back(std::move(request));
     } else {
-      network.refused_tunnels.push_back(std::move(view));
+      network.refused_tunnels[{view.head_end, view.name}] = view;
     }
   }
   return requests;
@@ -72,7 +52,40 @@ void keep_previous_paths(HeadEndModel& head_ends, TunnelIndex index, const Plann
   }
 }
 
+NetworkModel keep_all_previous_paths(const ReportedNetwork& state, std::span<const PlannedRequest> requests) {
+  const NetworkModel empty(state);
+  HeadEndModel head_ends(empty);
+  for (const TunnelIndex index : head_ends.list_down_tunnels()) {
+    keep_previous_paths(
+        head_ends, index,
+        requests[static_cast<std::size_t>(empty.get_tunnels()[index].view - state.tunnels.data())]);
+  }
+  return head_ends.get_model();
+}
+
 }  // namespace
+
+bool OutcomeRecorder::record_run(HeadEndModel& head_ends) {
+  const NetworkModel& model = head_ends.get_model();
+  if (!nominal_) {
+    nominal_ = model;
+    nominal_changes_ = head_ends.get_changed_tunnels();
+    return false;
+  }
+  for (const auto* indexes : {&std::as_const(nominal_changes_), &head_ends.get_changed_tunnels()}) {
+    for (const TunnelIndex index : *indexes) {
+      const ModelTunnel& tunnel = model.get_tunnels()[index];
+      const ModelTunnel& nominal = nominal_->get_tunnels()[index];
+      network_.has_exact_paths &=
+          tunnel.edges == nominal.edges && tunnel.standby_edges == nominal.standby_edges;
+      if (tunnel.is_saved && nominal.is_saved && tunnel.edges.empty() != nominal.edges.empty()) {
+        network_.uncertain_tunnels.try_emplace(tunnel.get_name(), *tunnel.view);
+        network_.is_exact = false;
+      }
+    }
+  }
+  return true;
+}
 
 bool replace_links(ReportedNetwork& state, const Topology& topology) {
   const auto previous_links = std::exchange(state.links, {});
@@ -102,52 +115,54 @@ bool replace_links(ReportedNetwork& state, const Topology& topology) {
 PlannedNetwork place_tunnels(ReportedNetwork state, const PlannedChanges& changes) {
   PlannedNetwork network{std::move(state)};
   const std::vector<PlannedRequest> requests = apply_changes(network, changes);
-  const NetworkModel initial(network.state);
+  const NetworkModel initial = keep_all_previous_paths(network.state, requests);
   HeadEndModel head_ends(initial);
   const NetworkModel& model = head_ends.get_model();
-  const auto get_request = [&](TunnelIndex index) -> const PlannedRequest& {
-    return requests[static_cast<std::size_t>(model.get_tunnels()[index].view - network.state.tunnels.data())];
-  };
-  const std::vector<TunnelIndex> indexes = head_ends.list_down_tunnels();
-  for (const TunnelIndex index : indexes) {
-    const TunnelView& view = *model.get_tunnels()[index].view;
-    if (get_request(index).is_added) {
-      head_ends.replace_request(index, view, /*is_saved=*/false);
-    } else {
-      keep_previous_paths(head_ends, index, get_request(index));
+  std::vector<TunnelIndex> indexes;
+  for (TunnelIndex index = 0; index < model.get_tunnels().size(); ++index) {
+    const ModelTunnel& tunnel = model.get_tunnels()[index];
+    if (changes.reoptimizes || tunnel.edges.empty() || tunnel.lacks_standby()) {
+      indexes.push_back(index);
     }
   }
-  while (head_ends.restore_down_tunnels()) {
-  }
-  for (const TunnelIndex index : changes.reoptimizes ? std::span(indexes) : std::span<const TunnelIndex>()) {
-    if (!model.get_tunnels()[index].edges.empty()) {
+  model.sort_for_setup(indexes);
+  const auto reoptimize_tunnel = [&](TunnelIndex index) {
+    if (changes.reoptimizes && !model.get_tunnels()[index].edges.empty()) {
       head_ends.move_tunnel(index, SetupKind::kReoptimization);
     }
+    return true;
+  };
+
+  while (head_ends.restore_down_tunnels()) {
   }
+  std::ranges::for_each(indexes, reoptimize_tunnel);
   for (const TunnelIndex index : indexes) {
     if (model.get_tunnels()[index].lacks_standby()) {
       head_ends.build_standby(index);
     }
   }
-  for (const TunnelIndex index : indexes) {
-    if (get_request(index).is_added) {
-      const ModelTunnel request = model.resolve_request(index, *model.get_tunnels()[index].view);
-      const ModelSetup setup{index, SetupKind::kRequest, &request};
-      std::ignore = head_ends.set_up_path(setup, AdmissionLevel::kUnreservedOnly) ||
-                    head_ends.set_up_path(setup, AdmissionLevel::kPreempt);
-    }
-  }
   while (head_ends.restore_down_tunnels()) {
   }
-
   std::vector<TunnelView> tunnels;
-  for (TunnelIndex index = 0; index < model.get_tunnels().size(); ++index) {
-    const ModelTunnel& tunnel = model.get_tunnels()[index];
-    const bool is_refused = tunnel.edges.empty() && get_request(index).is_changed;
-    TunnelView& view = (is_refused ? network.refused_tunnels : tunnels).emplace_back(*tunnel.view);
+  for (const ModelTunnel& tunnel : model.get_tunnels()) {
+    TunnelView& view = tunnels.emplace_back(*tunnel.view);
     view.path = model.list_link_names(tunnel.edges);
     view.standby_path = model.list_link_names(tunnel.standby_edges);
     view.is_up = !tunnel.edges.empty();
+  }
+
+  OutcomeRecorder outcomes(network);
+  outcomes.record_run(head_ends);
+  while (!indexes.empty() && head_ends.start_random_run()) {
+    RandomSchedule schedule(head_ends);
+    for (const TunnelIndex index : indexes) {
+      schedule.schedule_review(index);
+    }
+    schedule.run_until_stable(reoptimize_tunnel);
+    outcomes.record_run(head_ends);
+  }
+  if (head_ends.has_few_runs() && head_ends.is_sample_small() && head_ends.has_had_shortage()) {
+    network.has_exact_paths = network.is_exact = false;
   }
   network.state.tunnels = std::move(tunnels);
   return network;

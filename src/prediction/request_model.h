@@ -40,6 +40,7 @@ class RequestModel {
   void wait_for_restorations();
   // The same for only `tunnels`. Any other tunnel may return later.
   void wait_for_restorations(std::span<const TunnelName> tunnels);
+  HeadEndModel& get_head_ends() { return head_ends_; }
   std::vector<TunnelView> read_tunnels();
   std::map<std::string, std::vector<LinkView>> read_links();  // By router.
 

@@ -49,14 +49,26 @@ std::set<std::string> list_limiting_links(const NetworkModel& model, const Failu
   return links.empty() ? failure.links : links;
 }
 
+std::vector<Failure> list_sale_failures(const ReportedNetwork& state) {
+  std::vector<Failure> failures = FailureCatalog(state).list_single_failures(kAllFailureKinds);
+  if (RepairPredictor::awaits_repair(state)) {
+    failures.push_back({.name = "the return of the links that are down or drained"});
+  }
+  return failures;
+}
+
 }  // namespace
 
 SalePredictor::SalePredictor(const ReportedNetwork& state, std::span<const TunnelName> names,
                              ProgressHandler report_progress)
     : unsaved_views_(make_unsaved_views(names)),
       model_(state, unsaved_views_),
-      failures_(FailureCatalog(state).list_single_failures(kAllFailureKinds)),
-      pool_(model_, std::move(report_progress)) {}
+      failures_(list_sale_failures(state)),
+      pool_(model_, std::move(report_progress)) {
+  if (RepairPredictor::awaits_repair(state)) {
+    repairs_.emplace(state, unsaved_views_);
+  }
+}
 
 std::optional<Sale> SalePredictor::place_sale(std::vector<TunnelView> views, bool may_preempt) {
   head_ends_.restart();
@@ -194,6 +206,9 @@ FailurePrediction SalePredictor::predict_with_sale(CutPredictor& predictor, cons
     return {.is_edge_used = std::vector<bool>(model_.get_graph().get_edges().size())};
   }
   PredictionOptions options{PredictionDepth::kOrdered, {}, has_exposure, sale.assignments, sale.tunnels};
+  if (is_repair(failure_index)) {
+    return repairs_->predict_repair(options);
+  }
   const bool has_exposed = records_[failure_index].has_exposed;
   if (failures_.size() >= kMinScreenedFailureCount && !has_exposed && !is_hit(sale, failure)) {
     if (FailurePrediction prediction = predictor.predict_failure(failure, options);
@@ -227,7 +242,8 @@ const FailurePrediction& SalePredictor::predict_without_sale(CutPredictor& predi
                                                              std::size_t failure_index) {
   Baseline& baseline = baselines_[failure_index];
   std::call_once(baseline.is_started, [&] {
-    baseline.prediction = predictor.predict_failure(failures_[failure_index]);
+    baseline.prediction = is_repair(failure_index) ? repairs_->predict_repair({})
+                                                   : predictor.predict_failure(failures_[failure_index]);
     baseline.is_ready = true;
   });
   return baseline.prediction;

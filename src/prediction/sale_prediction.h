@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "prediction/predictor_pool.h"
+#include "prediction/repair_prediction.h"
 
 namespace pomona {
 
@@ -31,7 +32,8 @@ class SalePredictor {
                 ProgressHandler report_progress = {});
 
   [[nodiscard]] const NetworkModel& get_model() const { return model_; }
-  // Every single failure of a link, an SRLG or a router.
+  // Every single failure of a link, an SRLG or a router. While paths are missing, the last entry has no
+  // links, and stands for the repair of all that is down or drained.
   [[nodiscard]] const std::vector<Failure>& get_failures() const { return failures_; }
 
   // Each tunnel takes the path of its view if that is admissible, and otherwise searches. Returns nullopt if
@@ -56,6 +58,9 @@ class SalePredictor {
     bool has_exposed = false;  // After any sale.
   };
 
+  [[nodiscard]] bool is_repair(std::size_t failure_index) const {
+    return repairs_ && failure_index + 1 == failures_.size();
+  }
   [[nodiscard]] bool is_hit(const Sale& sale, const Failure& failure) const;
   [[nodiscard]] bool is_known_safe(const Sale& sale, std::size_t failure_index) const;
   // With `stops_early`, the runs end once one has exposed a tunnel.
@@ -75,6 +80,7 @@ class SalePredictor {
   NetworkModel model_;
   std::shared_ptr<const std::vector<TunnelView>> placed_views_;
   HeadEndModel head_ends_{model_};
+  std::optional<RepairPredictor> repairs_;
   std::vector<Failure> failures_;
   std::vector<Baseline> baselines_{failures_.size()};
   std::vector<FailureRecord> records_{failures_.size()};

@@ -1,1 +1,4 @@
-pomona_add_module(cli_planning DEPENDS cli_common cli_network cli_tunnel prediction PRIVATE_DEPENDS backup)
+pomona_add_module(cli_planning
+  DEPENDS cli_common cli_network cli_tunnel prediction
+  PRIVATE_DEPENDS backup
+  TEST_DEPENDS scenario_fixture)

@@ -44,8 +44,14 @@ void print_capacity(const Json& document) {
                           {"Limiting failure", "/limiting_failure"},
                           {"Limiting links", "/limiting_links"}});
   print_tunnel_summaries(document["limiting_tunnels"], "MORE WOULD EXPOSE");
+  if (!document["unplaced"].empty() || !document["at_risk"].empty()) {
+    print_line("");
+    print_placement(document);
+  }
   if (!document["unanswered"].empty()) {
     print_line(fmt::format("\nNot reliable: {}", kIncompleteNetworkNote));
+  } else if (!document["exact_paths"].get<bool>()) {
+    print_line(fmt::format("\nNot exact: {}", kUncertainPathsNote));
   }
 }
 
@@ -71,7 +77,10 @@ ExitStatus run_capacity(Application& application, const CapacityOptions& options
   Json document{{"bandwidth_mbps", capacity.bandwidth_mbps},
                 {"limiting_links", capacity.limiting_links},
                 {"path", capacity.path},
-                {"limiting_tunnels", Json::array()}};
+                {"limiting_tunnels", Json::array()},
+                {"exact_paths", input.has_exact_paths}};
+  document.update(describe_placement(input, [](const TunnelView& /*tunnel*/) { return true; }));
+  document["exact"] = input.has_exact_paths && input.unanswered.empty();
   if (options.must_survive) {
     document["unprotected_mbps"] = capacity.unprotected_mbps;
   }

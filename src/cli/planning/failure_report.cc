@@ -87,7 +87,10 @@ Json describe_failure(const NetworkModel& model, CutPredictor& predictor, const 
 }
 
 std::string_view explain_inexact_cut(const Json& document) {
-  return document["unanswered"].empty() ? kCutRaceNote : kIncompleteNetworkNote;
+  if (!document["unanswered"].empty()) {
+    return kIncompleteNetworkNote;
+  }
+  return document["exact_paths"].get<bool>() ? kCutRaceNote : kUncertainPathsNote;
 }
 
 }  // namespace
@@ -99,7 +102,7 @@ Json describe_failures(const PlanningInput& input, std::span<const Failure> fail
   PredictorPool(model, make_progress_printer())
       .run_tasks(failures.size(), [&](CutPredictor& predictor, std::size_t index) {
         cuts[index] = describe_failure(model, predictor, failures[index], options);
-        if (!input.unanswered.empty()) {
+        if (!input.unanswered.empty() || !input.has_exact_paths) {
           cuts[index]["exact"] = false;
         }
       });
@@ -107,7 +110,7 @@ Json describe_failures(const PlanningInput& input, std::span<const Failure> fail
     return std::tuple(cut["down_mbps"].get<Mbps>(), cut["at_risk_mbps"].get<Mbps>(),
                       cut["affected_mbps"].get<Mbps>());
   });
-  return {{"cuts", std::move(cuts)}};
+  return {{"cuts", std::move(cuts)}, {"exact_paths", input.has_exact_paths}};
 }
 
 void print_one_failure(const Json& document) {

@@ -31,7 +31,10 @@ std::pair<Mbps, double> get_urgency(const Json& link) {
 Json describe_link_demands(const PlanningInput& input, std::span<const Failure> failures,
                            const ReportOptions& options) {
   ReportedNetwork state = input.state;
-  state.tunnels.insert(state.tunnels.end(), input.refused_tunnels.begin(), input.refused_tunnels.end());
+  std::erase_if(state.tunnels, [&](const TunnelView& tunnel) {
+    return input.refused_tunnels.contains({tunnel.head_end, tunnel.name});
+  });
+  std::ranges::copy(std::views::values(input.refused_tunnels), std::back_inserter(state.tunnels));
   const NetworkModel model(state);
   const LinkDemands demands = predict_link_demands(model, failures, make_progress_printer());
   std::map<std::string_view, Json> worst_directions;

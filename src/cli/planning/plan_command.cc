@@ -34,31 +34,9 @@ std::vector<Failure> select_failures(const PlanningInput& input, const WhatIfOpt
   return failure ? std::vector{*failure} : std::vector<Failure>();
 }
 
-// The tunnels that have no path even without a failure.
-Json describe_unplaced_tunnels(const PlanningInput& input, const ReportOptions& options) {
-  std::vector<const TunnelView*> views;
-  for (const auto* tunnels : {&input.state.tunnels, &input.refused_tunnels}) {
-    for (const TunnelView& tunnel : *tunnels) {
-      if (tunnel.path.empty() && options.selects(tunnel)) {
-        views.push_back(&tunnel);
-      }
-    }
-  }
-  std::ranges::stable_sort(views, {}, [](const TunnelView* tunnel) {
-    return std::pair(tunnel->spec.priority, -tunnel->spec.bandwidth_mbps);
-  });
-  Json rows = Json::array();
-  for (const TunnelView* tunnel : views) {
-    rows.push_back(summarize_tunnel(*tunnel));
-  }
-  return rows;
-}
-
 void print_plan(const WhatIfOptions& options, const Json& document) {
-  if (const Json& unplaced = document["unplaced"]; !unplaced.empty() || options.network.has_changes()) {
-    print_line(fmt::format("{} of {} tunnels have no path even without a failure", unplaced.size(),
-                           document["tunnel_count"].get<std::size_t>()));
-    print_tunnel_summaries(unplaced, "UNPLACED TUNNEL");
+  if (!document["unplaced"].empty() || options.network.has_changes()) {
+    print_placement(document);
     if (options.is_by_link || !document["cuts"].empty()) {
       print_line("");
     }
@@ -81,18 +59,15 @@ ExitStatus run_plan(Application& application, const WhatIfOptions& options) {
         "change of the network");
   }
   const PlanningInput input = read_planning_input(application, options.network);
-  const auto is_selected = std::bind_front(&ReportOptions::selects, &options.report);
-  const auto tunnel_count = std::ranges::count_if(input.state.tunnels, is_selected) +
-                            std::ranges::count_if(input.refused_tunnels, is_selected);
-  if (!options.report.customer.empty() && input.unanswered.empty() && tunnel_count == 0) {
+  const Json placement = describe_placement(input, std::bind_front(&ReportOptions::selects, &options.report));
+  if (!options.report.customer.empty() && input.unanswered.empty() && placement["tunnel_count"] == 0) {
     throw CliError(ExitStatus::kUsage,
                    fmt::format("no tunnel has the customer \"{:.80}\"", options.report.customer));
   }
   const std::vector<Failure> failures = select_failures(input, options);
   Json document = options.is_by_link ? describe_link_demands(input, failures, options.report)
                                      : describe_failures(input, failures, options.report);
-  document["tunnel_count"] = tunnel_count;
-  document["unplaced"] = describe_unplaced_tunnels(input, options.report);
+  document.update(placement);
   return print_answers(application, std::move(document), input.unanswered,
                        [&](const Json& answer) { print_plan(options, answer); });
 }

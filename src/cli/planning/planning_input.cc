@@ -4,6 +4,8 @@
 
 #include "cli/common/decimal_mark_option.h"
 #include "cli/network/live_network.h"
+#include "cli/network/prediction_output.h"
+#include "cli/planning/planned_table.h"
 #include "cli/tunnel/change_plan.h"
 #include "cli/tunnel/table_input.h"
 
@@ -43,34 +45,6 @@ ReportedNetwork read_backup_network(const PlanningOptions& options, RouterErrors
                              .standby_path = std::move(standby_path)});
   }
   return state;
-}
-
-// The rows are checked and completed as in `apply`.
-std::vector<TunnelRequest> resolve_added_tunnels(const std::string& path, const TunnelRequestTable& table,
-                                                 const ReportedNetwork& state, bool has_unread_routers) {
-  NetworkState network{.links = state.links, .has_unread_links = has_unread_routers};
-  for (const auto& [router, links] : state.links) {
-    network.names.routers.insert(router);
-    for (const LinkView& link : links) {
-      network.names.routers.insert(link.neighbor);
-      network.names.add_link_groups(link);
-    }
-  }
-  for (const TunnelView& tunnel : state.tunnels) {
-    network.tunnels.emplace(TunnelName{tunnel.head_end, tunnel.name}, tunnel);
-  }
-  ChangePlan plan = require_value(plan_changes(table, network, {}).map_error([&](const std::string& error) {
-    return fmt::format("{}: {}", path, error);
-  }));
-  for (const std::vector<std::string>& warnings : {list_table_warnings(table), plan.warnings}) {
-    std::ranges::for_each(warnings, std::bind_front(print_input_warning, path));
-  }
-  std::vector<TunnelRequest> requests;
-  requests.reserve(plan.rows.size());
-  for (TunnelRow& row : plan.rows) {
-    requests.push_back(std::move(row.request));
-  }
-  return requests;
 }
 
 }  // namespace
@@ -118,7 +92,7 @@ PlanningInput read_planning_input(Application& application, const PlanningOption
   if (options.is_live_network()) {
     return {{std::move(state)}, std::move(unanswered)};
   }
-  PlannedChanges changes{.growth_percent = options.growth_percent.value_or(0)};
+  PlannedChanges changes;
   if (topology) {
     changes.reoptimizes = replace_links(state, *topology);
   }
@@ -128,11 +102,69 @@ PlanningInput read_planning_input(Application& application, const PlanningOption
     throw CliError(ExitStatus::kFailed, "--assume-down names an element that was not read");
   }
   changes.down_links = std::move(work->links);
-  if (!options.added_tunnels_path.empty()) {
-    changes.added_tunnels =
-        resolve_added_tunnels(options.added_tunnels_path, table, state, !unanswered.empty());
+  PlannedNetwork network = place_tunnels(std::move(state), changes);
+  if (options.growth_percent) {
+    require_value(apply_planned_table(network, make_growth_table(network.state, *options.growth_percent),
+                                      !unanswered.empty()));
   }
-  return {place_tunnels(std::move(state), changes), std::move(unanswered)};
+  if (const std::string& path = options.added_tunnels_path; !path.empty()) {
+    const std::vector<std::string> row_warnings = require_value(
+        apply_planned_table(network, table, !unanswered.empty()).map_error([&](const std::string& error) {
+          return fmt::format("{}: {}", path, error);
+        }));
+    for (const std::vector<std::string>& warnings : {list_table_warnings(table), row_warnings}) {
+      std::ranges::for_each(warnings, std::bind_front(print_input_warning, path));
+    }
+  }
+  return {std::move(network), std::move(unanswered)};
+}
+
+Json describe_placement(const PlanningInput& input,
+                        const std::function<bool(const TunnelView&)>& is_selected) {
+  std::map<TunnelName, const TunnelView*> tunnels;
+  std::map<TunnelName, Mbps> kept_mbps;
+  for (const TunnelView& tunnel : input.state.tunnels) {
+    tunnels[{tunnel.head_end, tunnel.name}] = &tunnel;
+  }
+  for (const auto& [name, request] : input.refused_tunnels) {
+    if (const TunnelView* saved = std::exchange(tunnels[name], &request);
+        saved != nullptr && !saved->path.empty()) {
+      kept_mbps[name] = saved->spec.bandwidth_mbps;
+    }
+  }
+  std::erase_if(tunnels, [&](const auto& entry) { return !is_selected(*entry.second); });
+  std::vector<std::pair<TunnelName, const TunnelView*>> sorted(tunnels.begin(), tunnels.end());
+  std::ranges::stable_sort(sorted, {}, [](const auto& entry) {
+    return std::pair(entry.second->spec.priority, -entry.second->spec.bandwidth_mbps);
+  });
+  Json unplaced = Json::array();
+  Json at_risk = Json::array();
+  for (const auto& [name, tunnel] : sorted) {
+    if (tunnel->path.empty()) {
+      unplaced.push_back(summarize_tunnel(*tunnel));
+      if (kept_mbps.contains(name)) {
+        unplaced.back()["kept_mbps"] = kept_mbps.at(name);
+      }
+    } else if (input.uncertain_tunnels.contains(name)) {
+      at_risk.push_back(summarize_tunnel(*tunnel));
+    }
+  }
+  return {{"tunnel_count", tunnels.size()},
+          {"unplaced", std::move(unplaced)},
+          {"at_risk", std::move(at_risk)},
+          {"exact", input.is_exact && input.unanswered.empty()}};
+}
+
+void print_placement(const Json& document) {
+  print_line(fmt::format("{} of {} tunnels have no path even without a failure", document["unplaced"].size(),
+                         document["tunnel_count"].get<std::size_t>()));
+  print_tunnel_summaries(document["unplaced"], "UNPLACED TUNNEL",
+                         {{"KEEPS", "/kept_mbps", /*is_optional=*/true}});
+  print_tunnel_summaries(document["at_risk"], "TUNNEL AT RISK");
+  if (!document["exact"].get<bool>() && document["unanswered"].empty()) {
+    print_line(
+        "Not exact: tunnels will race for bandwidth in the assumed change, so timing decides the outcome.");
+  }
 }
 
 std::optional<Failure> resolve_elements(const FailureCatalog& catalog, std::span<const std::string> names,

@@ -8,6 +8,9 @@
 
 namespace pomona {
 
+inline constexpr std::string_view kUncertainPathsNote =
+    "timing decides which paths the tunnels take in the assumed change, and later repairs may race too.";
+
 struct PlanningOptions {
   std::string backup_directory;
   std::string topology_path;
@@ -28,6 +31,11 @@ struct PlanningInput : PlannedNetwork {
 
 void add_planning_options(CLI::App& command, PlanningOptions& options);
 PlanningInput read_planning_input(Application& application, const PlanningOptions& options);
+
+// Returns the tunnels that have no path even without a failure, and those that may have none.
+Json describe_placement(const PlanningInput& input,
+                        const std::function<bool(const TunnelView&)>& is_selected);
+void print_placement(const Json& document);
 
 // Returns the elements with these names as one failure. A name without a prefix may be a router only with
 // `has_routers`. The result is nullopt if a name is unknown, but may belong to one of the `unanswered`

@@ -96,6 +96,15 @@ Json describe_changes(const NetworkState& network, const ChangePlan& plan, const
                    {"without_standby", results.standby_reasons.size()},
                    {"changes", std::move(changes)},
                    {"preempted", encode_json(std::vector(results.victims.begin(), results.victims.end()))}});
+  if (!results.uncertain_rows.empty()) {
+    const auto count_range = [&](const auto& failures) {
+      const std::size_t min_count = std::ranges::count_if(
+          failures, [&](const auto& failure) { return !results.uncertain_rows.contains(failure.first); });
+      return Json{{"min", min_count}, {"max", min_count + results.uncertain_rows.size()}};
+    };
+    document.update({{"refused_range", count_range(results.row_errors)},
+                     {"down_range", count_range(results.down_reasons)}});
+  }
   return document;
 }
 
@@ -149,6 +158,13 @@ void print_changes(const Json& document) {
         fmt::format("Not exact: the real run may differ for {} uncertain rows. They race with other rows, or "
                     "with tunnels that move or return.",
                     uncertain_rows.size()));
+    const auto format_range = [&](const char* key) {
+      return fmt::format("{} to {}", document[key]["min"].get<std::size_t>(),
+                         document[key]["max"].get<std::size_t>());
+    };
+    print_line(fmt::format(
+        "So {} rows may be refused{}.", format_range("refused_range"),
+        document.contains("drains_saved") ? ", and " + format_range("down_range") + " saved but down" : ""));
   }
 }
 

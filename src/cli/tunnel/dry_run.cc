@@ -112,7 +112,8 @@ void add_unawaited_victims(const ChangeJob& job, ChangeResults& results) {
 }  // namespace
 
 ChangeResults predict_changes(const ChangeJob& job, const ReportedNetwork& reported,
-                              RequestModelOptions options, const RouterErrors& unanswered) {
+                              RequestModelOptions options, const RouterErrors& unanswered,
+                              const std::function<void(RequestModel&)>& inspect_run) {
   ChangePlan plan = job.plan;
   plan.confirmations.clear();  // They change nothing.
   ChangeJob model_job{plan, job.network, job.options};
@@ -125,7 +126,15 @@ ChangeResults predict_changes(const ChangeJob& job, const ReportedNetwork& repor
     RouterErrors skipped_routers = unanswered;
     model.add_effort((kEffortPerSavedTunnel * job.network.tunnels.size()) +
                      (kEffortPerBackupPath * job.options.paths.size()));
-    return submit_changes(target, model_job, skipped_routers);
+    ChangeResults run_results = submit_changes(target, model_job, skipped_routers);
+    // A reply names only the request's own victims, and not those of their restorations.
+    for (const TunnelIndex victim : model.get_head_ends().get_victims()) {
+      run_results.victims.insert(model.get_head_ends().get_model().get_tunnels()[victim].get_name());
+    }
+    if (inspect_run) {
+      inspect_run(model);
+    }
+    return run_results;
   };
   ChangeResults results = execute_plan();
   while (model.start_random_run()) {

@@ -153,6 +153,39 @@ TEST_F(DryRuns, RestoreReleasesTheTunnelThatWasDownInTheBackup) {
   EXPECT_TRUE(get_tunnel("a/first").is_up);
 }
 
+TEST_F(DryRuns, RestoreMayEndBeforeAVictimReturns) {
+  start_network({{.name = "ab", .admin_groups = {"gold"}}, {.name = "ab2", .metric = 20}});
+  add_tunnel("a/gold", {.tail_end = "b",
+                        .bandwidth_mbps = 600,
+                        .priority = 0,
+                        .constraints = {.include_admin_groups = {"gold"}}});
+  add_tunnel("a/victim", {.tail_end = "b", .bandwidth_mbps = 600});
+  cut_link("ab2");
+  ChangeOptions options;
+  const std::vector<TunnelRequest> rows = export_backup(options);
+  ASSERT_TRUE(delete_tunnel("a/gold"));
+  repair_link("ab2");
+
+  EXPECT_THAT(compare_runs(rows, options).verdicts, ElementsAre("ok", "ok?"));
+}
+
+TEST_F(DryRuns, NameTheVictimOfAVictim) {
+  start_network({{.name = "ab", .admin_groups = {"gold"}}, {.name = "ab2", .metric = 20}});
+  add_tunnel("a/first", {.tail_end = "b", .bandwidth_mbps = 600, .priority = 3});
+  add_tunnel("a/second", {.tail_end = "b", .bandwidth_mbps = 600});
+  SimulatedTarget target(get_network(), 0);
+  const NetworkState network = target.read_state();
+  const TunnelSpec spec{.tail_end = "b",
+                        .bandwidth_mbps = 600,
+                        .priority = 0,
+                        .constraints = {.include_admin_groups = {"gold"}}};
+  const ChangeOptions options;
+  const ChangePlan plan = plan_rows({{"gold", "a", spec}}, network, options);
+
+  EXPECT_THAT(predict_changes({plan, network, options}, target.read_network(), {}, {}).victims,
+              ElementsAre(TunnelName{"a", "first"}, TunnelName{"a", "second"}));
+}
+
 TEST_F(DryRuns, VictimOfAnEarlierWaveCannotReturnToItsDrainedLink) {
   start_network({{"ab"}, {"bc"}});
   add_tunnel("a/victim", {.tail_end = "c", .bandwidth_mbps = 600, .priority = 7});
@@ -227,8 +260,8 @@ TEST(KnownSeedDryRuns, LetTheNextWaveOvertakeAVictim) {
   EXPECT_GT(RandomTableTrial(50'141, /*scale=*/1).run_trial().uncertain_count, 0);
 }
 
-TEST(KnownSeedDryRuns, LetARestoreEndBeforeAVictimReturns) {
-  EXPECT_GT(RandomTableTrial(50'841, /*scale=*/1).run_trial().uncertain_count, 0);
+TEST(KnownSeedDryRuns, PredictARestoreThatOnceEndedBeforeItsVictimReturned) {
+  EXPECT_EQ(RandomTableTrial(50'841, /*scale=*/1).run_trial().different_count, 0);
 }
 
 // An expected failure: see the open case in journal/dry-run-model.md.

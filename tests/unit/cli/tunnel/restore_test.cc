@@ -61,9 +61,11 @@ class BackupRestores : public Scenario {
     wait_for_convergence();
     swap_count_ = 0;
     for (const auto& [name, count] : down_counts) {
-      EXPECT_TRUE(get_tunnel(name).is_up) << name;
-      EXPECT_LE(count_outages(name) - count, options_.returns_to_paths ? 1 : 0) << name;
-      swap_count_ += count_outages(name) - count;
+      const std::size_t outage_count = count_outages(name) - count;
+      const bool is_up = get_tunnel(name).is_up;
+      EXPECT_TRUE(is_up && outage_count <= (options_.returns_to_paths ? 1 : 0))
+          << name << " had " << outage_count << " outages, and is " << (is_up ? "up" : "down");
+      swap_count_ += outage_count;
     }
     return results;
   }
@@ -219,6 +221,24 @@ TEST_F(BackupRestores, MissingStandbyIsReported) {
   ASSERT_TRUE(delete_tunnel("a/bank"));
   cut_link("ac");
   EXPECT_TRUE(restore_backup()->standby_reasons.contains(0));
+}
+
+TEST_F(BackupRestores, StandbyOffItsPathMakesRoom) {
+  start_network({{"ad"}, {"ad2", 600, 20}, {.name = "ad3", .metric = 20, .admin_groups = {"video"}}});
+  TunnelSpec video = large_spec_;
+  video.constraints.include_admin_groups = {"video"};
+  add_tunnel("a/video", video);
+  add_tunnel("a/bank", protected_spec_);
+  export_backup();
+  ASSERT_TRUE(delete_tunnel("a/video"));
+  ASSERT_TRUE(run_command(
+      "a", PutTunnel{.name = "bank",
+                     .spec = protected_spec_,
+                     .restore = RestoreOptions{.moves_unchanged = true, .standby_path = LinkNames{"ad3"}}}));
+  run_for(1s);
+  ASSERT_THAT(get_tunnel("a/bank").standby_path, ElementsAre("ad3"));
+  restore_backup();
+  EXPECT_TRUE(is_complete_);
 }
 
 TEST_F(BackupRestores, StandbyThatTheBackupLacksMakesRoom) {
