@@ -68,3 +68,17 @@ In a profile of one quote, the path search (`LabelSearch`) had 58% of the sample
 ## Standby paths
 
 A model tunnel has both paths. A second model tunnel for the standby would have reused the moves, but every report would have had to hide it. Predictions agreed with the routers in 600 new seeds of cuts, 600 of drains and 500 of changes.
+
+## Assumed changes
+
+`--growth`, `--add` and `--assume-down` released every path, changed the requests, and placed all tunnels once. Testers showed three wrong answers of that: a refused resize freed its tunnel's bandwidth, an accepted one evicted
+another tunnel, and one order of a race was printed as certain.
+
+| Option | Result |
+| --- | --- |
+| Refuse a table that changes a saved tunnel | It leaves `--growth` wrong |
+| Grow in place, and search for the rest | A third model of a request, beside the head-end and the dry run |
+| **Run the table through the dry run of `apply`** | Chosen. Growth is a table of resizes. Its random runs also tell which tunnels are at risk |
+
+An answer has two degrees of certainty. `exact` says that timing does not decide which tunnels are up, and `exact_paths` that it decides no path. A failure after the change is exact only with the second.
+`RandomPlans` compares each kind of answer with simulated routers.

@@ -45,3 +45,43 @@ and new routers wait only 3 s for a last path. With four hosts 2 s apart, 367 to
 The option gives the plan every tunnel that is off its path. Those first move make-before-break, and only the rest is held down for a swap.
 In the first version, a tunnel had to be on its path at the end. One run took 49 s and ended with one tunnel elsewhere. The likely cause: a swapped tunnel is reoptimized within 3 s, so the command kept returning it.
 Now a tunnel counts as returned once a read has shown it on its path.
+
+## A restore that does no harm
+
+Testers then showed that a restore could leave a working tunnel down for good, take one down seven times, and drop a standby with status 0. Three mistakes were common to them:
+a swap was what remained after moves had failed for any reason, the plan knew one path of each tunnel, and nothing asked what happens if the command stops.
+`RandomRestores` now restores backups over nearly full networks with standbys and partners, and interrupts a third of the runs at a random request or wait.
+
+### Rows that do not fit
+
+| Option | Result |
+| --- | --- |
+| Predict in the command, and send the old write | Rejected: a race still takes the tunnel down |
+| An ordinary write for a working tunnel | It is refused as needed, but loses the old path, and may preempt. Kept for the second write only |
+| Change what every restore does at the router | Rejected: the API of 0.3.0 promises that it is saved |
+| **`requires_free_path`, then the plan, then a second write if a model finds no working victim** | Chosen. The router decides the common case |
+
+A saved tunnel preempts by itself, so a row that would preempt a working tunnel is not saved at all.
+
+### One planner
+
+`PathRearranger` replaces the search for blockers and the plan of releases. It reserves a tunnel's target, and evicts what is in the way, recursively. A tunnel on the call stack cannot be evicted,
+so the steps are a valid make-before-break order. With swaps allowed, the same recursion releases a tunnel's old paths first, and `keep_cycles` then undoes every step that the others do not need.
+So only true cycles are swapped. The 2 s between release and setup were no longer needed, since ledgers judge a suggested path. The command polls them instead.
+
+Holding only one tunnel of a cycle, and moving the others make-before-break, would cause fewer outages. It was rejected without a trial: in a cycle of three, an interruption leaves that tunnel with neither its old nor its new path.
+
+### Stopping at any step
+
+| Version | Trials in which a working tunnel went down unduly |
+| --- | --- |
+| Plans checked only at their end | 8 of 3,000. In most, a down tunnel used a released link to preempt on another one |
+| Lost tunnels are held too, moves precede releases, and each round must be safe to stop after | 3 of 5,000 |
+| The check also lets lower priorities and standbys win the race first | 11 of 6,000 other seeds: one swap with a release among its steps, and otherwise mostly down tunnels that preempted during the first writes |
+| Those tunnels are held from the first write on, and a swap has no releases | 8 of the same 6,000 |
+
+About two thirds of the restores end with status 0 in each version. The others have a cut link, a new tunnel in the way, or need a swap.
+
+**Open.** The remaining trials that were traced had all been interrupted during the first writes. A tunnel that was down before the restore then gets, 10 s later, a path by preempting a lower priority, with the help of
+bandwidth that the writes have freed. That is what it does after any deletion. A hold without an end would prevent it, but would leave the tunnel down for good after an interruption.
+`KnownSeedRestores.StillLetAHeldTunnelPreemptAfterAnInterruption` expects one such failure.
