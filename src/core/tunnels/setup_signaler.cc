@@ -18,6 +18,13 @@ bool is_preempting(const Setup& setup) {
   return state != nullptr && state->admission == ReserveMode::kPreempt;
 }
 
+bool delays_restoration(const Setup& move, const TunnelTable& table) {
+  return move.kind == SetupKind::kPartnerMove &&
+         std::ranges::any_of(table.find_partners(move.tunnel->id), [](const Tunnel* partner) {
+           return partner->reroute && partner->reroute->is_restoration();
+         });
+}
+
 }  // namespace
 
 absl::InlinedVector<Lsp*, 2> SetupSignaler::list_lsps(Setup& setup) {
@@ -120,7 +127,7 @@ PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedP
       // first attempt waits, and a setup that has no alternative.
       .may_wait = (setup.is_request() && failure_count == 0) || setup.was_blocked ||
                   failure_count > kMaxImmediateRetries,
-      .awaits_forwarder = setup.is_request() || setup.is_move(),
+      .awaits_forwarder = setup.is_request() || (setup.is_move() && !delays_restoration(setup, table_)),
       .is_restoration = setup.is_restoration(),
       .detour_budget = path.detour_budget,
       .explicit_route = lsp.route,

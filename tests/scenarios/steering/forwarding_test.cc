@@ -376,6 +376,23 @@ TEST_F(Forwarding, NeitherRepairNorRestorationWaits) {
   EXPECT_THAT(follow_labels("video"), Optional(ElementsAre("ac", "cd")));
 }
 
+TEST_F(Forwarding, PartnerThatMakesRoomForARestorationDoesNotWait) {
+  std::vector<ScenarioLink> links = make_diamond();
+  links.push_back({.name = "ae", .metric = 50, .admin_groups = {"red"}});
+  links.push_back({.name = "ed", .metric = 50});
+  start_network(links);
+  get_network().attach_forwarders({150ms, 150ms, 150ms, 150ms, 150ms});
+  run_for(1s);
+  add_tunnel("a/video",
+             {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.exclude_admin_groups = {"red"}}});
+  add_tunnel("a/partner", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "video"}});
+  wait_for_convergence();
+  cut_link("bd");
+  run_for(140ms);
+  EXPECT_THAT(get_path("a/video"), ElementsAre("ac", "cd"));
+  EXPECT_THAT(get_path("a/partner"), ElementsAre("ae", "ed"));
+}
+
 TEST_F(Forwarding, CutWhileAResvIsHeldRestartsTheSetup) {
   start_diamond({1ms, 100ms, 1ms, 1ms});
   const PendingReply reply = submit_put("a/video", video);
