@@ -119,9 +119,11 @@ void ProcessControl::start_router(const std::string& router, DiskChoice disk, Ac
 void ProcessControl::spawn_router(const std::string& router, ActionHandler handler) {
   const auto id = std::make_shared<pid_t>();
   const auto spawn = [files = lab_->directory.get_router_files(router),
-                      grouping = get_router_grouping(lab_->settings.has_switches), id] {
+                      grouping = get_router_grouping(lab_->settings.has_switches),
+                      router_count = lab_->inventory.routers.size(), id] {
     const auto process = RouterProcess::find(files);
-    *id = process ? process->get_id() : RouterProcess::spawn(find_daemon_executable(), files, grouping);
+    *id = process ? process->get_id()
+                  : RouterProcess::respawn(find_daemon_executable(), files, grouping, router_count);
   };
   spawn_worker_.submit_job(spawn, [this, router, id, handler = std::move(handler)](const auto& result) {
     if (result) {

@@ -7,10 +7,12 @@
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <cmath>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -64,8 +66,10 @@ bool holds_deleted_lock(pid_t id, const LabDirectory& directory) {
          });
 }
 
+constexpr int kLabNiceValue = -15;
+
 // Makes this process a scheduler group with a high weight, which needs CAP_SYS_NICE or a raised RLIMIT_NICE.
-void start_weighted_session(std::string_view nice_value = "-15") {
+void start_weighted_session(std::string_view nice_value) {
   setsid();
   std::ignore = write(FileDescriptor(open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC)).get(),
                       nice_value.data(), nice_value.size());
@@ -73,11 +77,14 @@ void start_weighted_session(std::string_view nice_value = "-15") {
 
 // Runs in the child of vfork, which shares the parent's memory, so it makes system calls only.
 [[noreturn]] void execute_daemon(const char* const* arguments, int null_device, int log,
-                                 const char* lock_path, ProcessGrouping grouping) {
+                                 const char* lock_path, ProcessGrouping grouping,
+                                 std::string_view session_nice_value) {
   if (grouping == ProcessGrouping::kControlPlaneSession) {
     start_weighted_session("-20");
   } else if (grouping == ProcessGrouping::kDataPlaneSession) {
-    start_weighted_session();
+    start_weighted_session("-15");
+  } else if (!session_nice_value.empty()) {
+    start_weighted_session(session_nice_value);
   } else {
     setpgid(0, 0);
   }
@@ -97,7 +104,8 @@ void start_weighted_session(std::string_view nice_value = "-15") {
 // Runs in the child of fork, so its workers are processes. An ID stays 0 if its router was not started.
 [[noreturn]] void run_launcher(const std::filesystem::path& daemon, std::span<const RouterFiles> routers,
                                ProcessGrouping grouping, std::span<pid_t> shared_ids) {
-  start_weighted_session();  // All routers together would otherwise weigh as much as one busy process.
+  // All routers together would otherwise weigh as much as one busy process.
+  start_weighted_session(std::to_string(kLabNiceValue));
   for (std::size_t worker = 0; worker < std::min(kSpawnThreadCount, routers.size()); ++worker) {
     if (fork() != 0) {
       continue;
@@ -187,8 +195,21 @@ pid_t RouterProcess::spawn(const std::filesystem::path& daemon, const RouterFile
   return spawn_program({daemon, "--config", files.config}, files, grouping);
 }
 
+// Only root has raised the weight of the others. Otherwise the caller's session weighs as much as theirs.
+pid_t RouterProcess::respawn(const std::filesystem::path& daemon, const RouterFiles& files,
+                             ProcessGrouping grouping, std::size_t router_count) {
+  // A group that has used its share delays its liveness thread too, and a router that starts is busy.
+  constexpr double kShareCount = 4;
+  constexpr double kWeightPerNiceLevel = 1.25;
+  const long level_count =
+      std::lround(std::log(static_cast<double>(router_count) / kShareCount) / std::log(kWeightPerNiceLevel));
+  const long nice_value = std::clamp<long>(kLabNiceValue + level_count, kLabNiceValue, PRIO_MAX - 1);
+  return spawn_program({daemon, "--config", files.config}, files, grouping,
+                       geteuid() == 0 ? std::to_string(nice_value) : "");
+}
+
 pid_t RouterProcess::spawn_program(const std::vector<std::string>& arguments, const RouterFiles& files,
-                                   ProcessGrouping grouping) {
+                                   ProcessGrouping grouping, std::string_view session_nice_value) {
   const FileDescriptor null_device(open("/dev/null", O_RDONLY | O_CLOEXEC));
   const FileDescriptor log(open(files.log.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, DEFFILEMODE));
   if (!null_device.is_open() || !log.is_open()) {
@@ -199,7 +220,8 @@ pid_t RouterProcess::spawn_program(const std::vector<std::string>& arguments, co
   // posix_spawn cannot take a lock in the child, and fork would copy the page tables of a large workload.
   const pid_t id = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (id == 0) {
-    execute_daemon(pointers.data(), null_device.get(), log.get(), files.process_lock.c_str(), grouping);
+    execute_daemon(pointers.data(), null_device.get(), log.get(), files.process_lock.c_str(), grouping,
+                   session_nice_value);
   }
   if (id < 0) {
     throw std::system_error(errno, std::generic_category(), "cannot start " + arguments.front());
