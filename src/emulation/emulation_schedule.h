@@ -29,6 +29,9 @@ class EmulationSchedule {
   // Returns whether a change that is still listed takes the signal from `link` by `time`.
   [[nodiscard]] bool is_signal_lost(LinkId link, TimePoint time) const;
 
+  // When a listed change next cuts `link`, or kNever.
+  [[nodiscard]] TimePoint find_cut_time(LinkId link) const;
+
   // The time at which the earliest change is due, or kNever.
   [[nodiscard]] TimePoint get_next_due_time() const {
     return changes_.empty() ? kNever : changes_.begin()->first;

@@ -157,6 +157,11 @@ bool Adjacency::detect_duplicate_neighbor(const wire::Frame& frame, TimePoint no
 }
 
 TimePoint Adjacency::get_expiry() const {
+  return connection_ && connection_->thread_lease.is_held && !retained_ ? connection_->held_expiry
+                                                                        : get_loop_expiry();
+}
+
+TimePoint Adjacency::get_loop_expiry() const {
   // An end that has the peer's hello says that it is ready. The peer may resume on that, however late it
   // arrives, and would take a close for a failure.
   if (retained_ && connection_ && connection_->peer_nonce) {
@@ -276,7 +281,9 @@ TimePoint Adjacency::get_next_deadline() const {
 
 LinkTiming Adjacency::get_timing() const {
   LinkTiming timing = connection_->lease.get_timing();
-  timing.round_trip = std::max(timing.round_trip, 2 * delay_monitor_.get_declared_delay());
+  const ThreadLease& thread_lease = connection_->thread_lease;
+  timing.round_trip = std::max(thread_lease.is_held ? thread_lease.round_trip : timing.round_trip,
+                               2 * delay_monitor_.get_declared_delay());
   timing.signaling_count = earlier_signaling_count_ + connection_->received_signaling_count;
   return timing;
 }

@@ -49,6 +49,9 @@ class Adjacency {
   // The arguments apply until the next tick.
   void handle_keepalive_tick(LeaseGrace grace = {}, bool is_overloaded = false,
                              bool has_stall_notices = false);
+  // Whether the threads of both ends do all that the keepalive of a tick at `now` would.
+  [[nodiscard]] bool may_skip_keepalive(TimePoint now) const;
+  void skip_keepalive() { connection_->is_keepalive_due = connection_->is_tick_due = false; }
   void raise_max_renewal_grace(Duration grace);
   // See SilenceTimer::record_lag.
   void record_lag(TimePoint due_time, Duration grace);
@@ -93,6 +96,8 @@ class Adjacency {
   // Returns 0 unless the adjacency is up or retained.
   [[nodiscard]] std::uint64_t get_id() const;
   [[nodiscard]] TimePoint get_expiry() const;
+  // The same without the lease of the liveness thread, which can end at any time.
+  [[nodiscard]] TimePoint get_loop_expiry() const;
   // The cause of an end at get_expiry().
   [[nodiscard]] std::string_view describe_expiry() const;
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -113,6 +118,16 @@ class Adjacency {
   [[nodiscard]] const DelayMonitor& get_delay_monitor() const { return delay_monitor_; }
   // The link is unstable before this time.
   [[nodiscard]] TimePoint get_stable_time() const { return damper_.get_stable_time(); }
+
+  // These concern the liveness thread, and all but the first require a connection.
+  [[nodiscard]] LivenessSessionId get_liveness_session() const {
+    return connection_ ? connection_->liveness_session : LivenessSessionId{};
+  }
+  void set_liveness_session(LivenessSessionId session) { connection_->liveness_session = session; }
+  void set_thread_lease(const ThreadLease& lease, TimePoint now);
+  [[nodiscard]] bool is_link_fast() const { return connection_->pacer.get_window().is_fast(); }
+  // Whether keepalives must carry the ages, although the thread relays them.
+  [[nodiscard]] bool needs_own_ages(TimePoint now) const;
 
   // In adjacency_restart.cc. A retained adjacency is up for all but flooding, and has no connection that is.
   void announce_restart(bool is_announced);
@@ -141,7 +156,12 @@ class Adjacency {
     DatagramPath datagrams;
     LabelAssignments assignments;
     SilenceTimer silence;
-    TimePoint expiry;  // update_expiry computes these two.
+    LivenessSessionId liveness_session{};
+    TimePoint own_ages_until;
+    TimePoint expiry;       // update_expiry computes these three.
+    TimePoint held_expiry;  // It replaces `expiry` while the thread holds its lease.
+    ThreadLease thread_lease;
+    std::uint64_t acknowledged_frame_count = 0;  // By this end.
     TimePoint poll_time = kNever;
     TimePoint heartbeat_time = kNever;
     TimePoint stall_time = TimePoint::min();   // Of the last stall notice.
@@ -158,6 +178,7 @@ class Adjacency {
     Duration peak_renewal_age{};  // The recent peak of how much of its term the lease had used at a renewal.
     Duration renewal_grace{};     // What that peak asks to add to the term. It may be negative.
     std::ptrdiff_t blocked_age_bytes = 0;  // Sent since the socket stopped being writable.
+    bool is_peer_relayed = false;          // See wire::Lease.
     bool is_peer_incompatible = false;
     // The peer runs, but has not received a frame that left a hold time earlier. No lack of CPU time explains
     // that, so the lease gets no grace.
@@ -214,6 +235,8 @@ class Adjacency {
   void record_renewal(TimePoint old_expiry, TimePoint now);
   void restart_silence_timer(const wire::Lease& message, TimePoint arrival_time);
   void update_expiry();
+  // Whether the threads of both ends keep the leases and send the ages.
+  [[nodiscard]] bool is_mutually_relayed() const;
   void fill_lease(wire::Lease& message, TimePoint now);
   // Returns whether the frame that leaves at `now` must ask the peer for a renewal.
   bool take_poll(TimePoint now);

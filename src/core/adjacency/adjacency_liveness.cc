@@ -16,6 +16,10 @@ constexpr int kRenewalAgeDecayDivisor = 8;
 constexpr Duration kStreamTimeout = std::chrono::seconds(4);
 // What a stall notice adds to a lease, until the link has worked in both directions again.
 constexpr Duration kStallGrace = std::chrono::seconds(3);
+// A loop that has waited this long for a core is of no use to its neighbors, although its thread runs.
+constexpr Duration kMaxThreadLeaseExtension = std::chrono::seconds(30);
+// On a link whose threads relay, the loops' keepalives carry only acknowledgments and digests.
+constexpr Duration kRelayedKeepaliveInterval = std::chrono::milliseconds(900);
 // Four times what a peer needs to handle a byte of signaling.
 constexpr Duration kPayloadByteTime{1};
 
@@ -49,6 +53,9 @@ tl::expected<void, std::string> Adjacency::handle_lease(const wire::Lease& messa
                                          {get_window_timers(), network_link_count, grace_.base > Duration{}});
   if (is_newest) {
     restart_silence_timer(message, arrival_time);
+    // The peer's ages are no newer than the last keepalive that it has received.
+    connection.is_keepalive_due |= is_mutually_relayed() && !message.is_relayed();
+    connection.is_peer_relayed = message.is_relayed();
   }
   if (is_newest && message.echo_timestamp_us() != 0) {
     check_delivery(message, now, timers);
@@ -61,13 +68,14 @@ tl::expected<void, std::string> Adjacency::handle_lease(const wire::Lease& messa
   connection.assignments.handle_acknowledgment(message.received_frame_count());
   if (message.requests_ages()) {
     connection.datagrams.revoke_confirmation();
+    connection.own_ages_until = now + timers.hold_time;
     // A peer that has seen a gap in the datagrams also requests an acknowledgment.
     connection.is_keepalive_due |=
         message.requests_ack() ||
         message.received_datagram_number() < connection.datagrams.get_sent_number() ||
         message.received_frame_count() < connection.pacer.get_window().get_stream_frame_count();
   }
-  connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers);
+  connection.is_keepalive_due |= !is_mutually_relayed() && connection.lease.is_echo_urgent(timers);
   update_expiry();
   // Datagrams that are always this late leave no time for a poll once they stop, so each causes another one.
   const bool is_late_datagram = message.datagram_number() != 0 &&
@@ -165,15 +173,52 @@ void Adjacency::update_expiry() {
   connection.poll_time = connection.lease.get_expiry() + round_trip -
                          (is_congested ? round_trip + Timers{}.keepalive_interval
                                        : compute_poll_lead(get_lease_timers(timers), round_trip));
+  connection.held_expiry = connection.lease.get_expiry() + kMaxThreadLeaseExtension;
   if (connection.is_up && connection.silence.get_expiry() != kNever) {
     // The peer handles the payload in flight before its next keepalive.
     const TimePoint expiry =
         connection.silence.get_expiry() + kPayloadByteTime * window.get_payload_flight_bytes();
     connection.expiry = std::min(connection.expiry, expiry);
+    connection.held_expiry = connection.silence.is_limit() ? connection.held_expiry : connection.expiry;
     connection.poll_time = std::min(connection.poll_time, expiry - compute_poll_lead(timers, round_trip));
   }
-  connection.expiry = connection.is_stream_stalled ? TimePoint::min() : connection.expiry;
-  connection.poll_time = uses_datagrams ? connection.poll_time : kNever;
+  if (connection.is_stream_stalled) {
+    connection.expiry = connection.held_expiry = TimePoint::min();
+  }
+  connection.poll_time = uses_datagrams && !is_mutually_relayed() ? connection.poll_time : kNever;
+}
+
+void Adjacency::set_thread_lease(const ThreadLease& lease, TimePoint now) {
+  Connection& connection = *connection_;
+  const ThreadLease old_lease = std::exchange(connection.thread_lease, lease);
+  if (lease.arrival_time == old_lease.arrival_time && lease.is_relayed == old_lease.is_relayed) {
+    return;
+  }
+  connection.is_keepalive_due |= old_lease.is_relayed && !lease.is_relayed;
+  const TimePoint old_expiry = connection.lease.get_expiry();
+  connection.lease.extend_term(lease);
+  record_renewal(old_expiry, now);
+  connection.silence.record_thread_arrival(lease.arrival_time);
+  update_expiry();
+  connection.has_polled = connection.has_polled && connection.poll_time <= now;
+}
+
+// Short timers need the loops' keepalives.
+bool Adjacency::is_mutually_relayed() const {
+  const Timers timers = get_negotiated_timers();
+  return connection_->thread_lease.is_relayed && connection_->is_peer_relayed &&
+         timers == get_lease_timers(timers);
+}
+
+bool Adjacency::may_skip_keepalive(TimePoint now) const {
+  return is_up() && !connection_->is_keepalive_due && is_mutually_relayed() &&
+         connection_->acknowledged_frame_count == connection_->pacer.get_received_frame_count() &&
+         now < connection_->lease.get_last_send_time() + kRelayedKeepaliveInterval;
+}
+
+// The thread ends with its process, and a request for ages suggests that its datagrams are lost.
+bool Adjacency::needs_own_ages(TimePoint now) const {
+  return connection_->restart.is_announced() || is_peer_restarting() || now < connection_->own_ages_until;
 }
 
 std::string_view Adjacency::describe_expiry() const {
@@ -257,6 +302,8 @@ Timers Adjacency::get_window_timers() const {
 void Adjacency::fill_lease(wire::Lease& message, TimePoint now) {
   Connection& connection = *connection_;
   connection.lease.fill_message(message, now);
+  connection.acknowledged_frame_count = connection.pacer.get_received_frame_count();
+  message.set_is_relayed(connection.thread_lease.is_relayed);
   message.set_is_backlogged(is_backlogged());
   message.set_received_datagram_number(connection.datagrams.get_received_number());
   const Timers timers = choose_announced_timers();

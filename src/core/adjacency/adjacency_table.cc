@@ -6,6 +6,11 @@
 #include <utility>
 
 namespace pomona {
+namespace {
+
+constexpr Duration kDigestExchangeTime = std::chrono::milliseconds(1500);
+
+}  // namespace
 
 AdjacencyTable::AdjacencyTable(Context& context, const RouterSettings& settings) : context_(context) {
   reconfigure(settings);
@@ -151,6 +156,11 @@ bool AdjacencyTable::needs_redundant_ages(LinkId link) const {
   return find_adjacency(link)->needs_redundant_ages(context_.now.monotonic);
 }
 
+void AdjacencyTable::set_thread_lease(Adjacency& adjacency, const ThreadLease& lease) {
+  adjacency.set_thread_lease(lease, context_.now.monotonic);
+  earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
+}
+
 void AdjacencyTable::handle_adjacency_up(Adjacency& adjacency) {
   if (adjacency.get_retained()) {
     adjacency.set_retained(std::nullopt);
@@ -217,7 +227,7 @@ void AdjacencyTable::expire_leases() {
   }
 }
 
-bool AdjacencyTable::run_timers(bool may_advance) {
+bool AdjacencyTable::run_timers(bool may_advance, UnixTime database_change_time) {
   // A tick ends a batch, so a router that batches would otherwise send up to twice as many.
   const Duration max_advance = keepalive_interval_ / (context_.overload.is_batching() ? 4 : 2);
   if (context_.now.monotonic + (may_advance ? max_advance : Duration{}) < next_tick_) {
@@ -226,8 +236,16 @@ bool AdjacencyTable::run_timers(bool may_advance) {
   context_.overload.record_tick(next_tick_, context_.now.monotonic);
   const LeaseGrace grace = context_.overload.get_lease_grace();
   next_tick_ = context_.now.monotonic + keepalive_interval_;
+  // Digests show a lost record once the database has stopped changing.
+  const bool is_changing = std::exchange(database_change_time_, database_change_time) != database_change_time;
+  digest_exchange_end_ = is_changing ? context_.now.monotonic + kDigestExchangeTime : digest_exchange_end_;
+  const bool needs_digests = !is_changing && context_.now.monotonic < digest_exchange_end_;
   for (Adjacency& adjacency : adjacencies_) {
+    const bool may_skip = !needs_digests && adjacency.may_skip_keepalive(context_.now.monotonic);
     adjacency.handle_keepalive_tick(grace, context_.overload.is_batching(), has_stall_notices_);
+    if (may_skip) {
+      adjacency.skip_keepalive();
+    }
     earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
   }
   return true;

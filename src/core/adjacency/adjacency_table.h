@@ -30,13 +30,16 @@ class AdjacencyTable {
   void request_ages(LinkId link);
   [[nodiscard]] bool needs_redundant_ages(LinkId link) const;
 
+  void set_thread_lease(Adjacency& adjacency, const ThreadLease& lease);
+
   // Starts the process with the adjacency of `link` retained.
   void import_adjacency(LinkId link, const RetainedAdjacency& retained);
 
   void expire_leases();
   // Returns whether a keepalive tick has passed.
   // With `may_advance`, a tick runs up to half of its interval early.
-  bool run_timers(bool may_advance = false);
+  // After a new `database_change_time`, the next ticks send keepalives on every link.
+  bool run_timers(bool may_advance = false, UnixTime database_change_time = {});
   [[nodiscard]] TimePoint get_next_deadline() const;
   // See Router::get_stall_timeout.
   [[nodiscard]] Duration get_stall_timeout() const;
@@ -78,6 +81,8 @@ class AdjacencyTable {
   bool has_delay_change_ = false;
   bool has_stall_notices_ = false;
   TimePoint next_tick_ = kNever;
+  UnixTime database_change_time_;  // At the last tick.
+  TimePoint digest_exchange_end_;
   KeepaliveLag lag_;
   TimePoint earliest_expiry_ =
       kNever;  // A lower bound, since only a wake-up for keepalives or a frame shortens leases.

@@ -12,6 +12,17 @@
 
 namespace pomona {
 
+// What the datagrams of the liveness threads have shown about a connection.
+struct ThreadLease {
+  // Only the thread ends it, after it has read its socket. Until then the adjacency outlasts late loops.
+  bool is_held = false;
+  bool is_relayed = false;  // The thread sends the ages, so the loop's keepalives need none.
+  Duration round_trip{};    // No wait of a loop lengthens it.
+  TimePoint expiry;
+  TimePoint echo_time;  // See Lease::get_last_echo_time.
+  TimePoint arrival_time;
+};
+
 class Lease {
  public:
   // The first term covers the handshake.
@@ -21,6 +32,10 @@ class Lease {
                                                  const Timers& timers);
   // The part of handle_message that can move the expiry. It ignores an invalid echo.
   void extend_term(const wire::Lease& message, TimePoint now, const Timers& timers);
+  void extend_term(const ThreadLease& lease) {
+    expires_at_ = std::max(expires_at_, lease.expiry);
+    last_echo_time_ = std::max(last_echo_time_, lease.echo_time);
+  }
   void fill_message(wire::Lease& message, TimePoint now);
 
   // False if a later message has overtaken `message`.

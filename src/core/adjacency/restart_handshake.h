@@ -30,6 +30,7 @@ class RestartHandshake {
   void set_announced(bool is_announced) {
     marker_ = !is_announced ? 0 : marker_ == 0 ? ++last_marker_ : marker_;
   }
+  [[nodiscard]] bool is_announced() const { return marker_ != 0; }
   // Whether the peer holds its signaling, and has received all that preceded the latest frame.
   [[nodiscard]] bool is_acknowledged() const { return marker_ != 0 && acknowledged_marker_ == marker_; }
   [[nodiscard]] bool is_peer_restarting() const { return peer_marker_ != 0; }

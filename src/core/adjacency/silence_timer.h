@@ -26,6 +26,11 @@ class SilenceTimer {
     grace_ = next_grace_;
   }
 
+  // The liveness thread sends no more often than the default timers say, so it renews only a limit.
+  void record_thread_arrival(TimePoint arrival_time) {
+    arrival_time_ = is_limit_ ? std::max(arrival_time_, arrival_time) : arrival_time_;
+  }
+
   // This router was to wake up at `due_time`, and its lag now asks for `grace`. The peer may share its
   // machine. But a lag that starts after the peer has missed a keepalive is no cause of that silence, and
   // may be the restoration after the same failure.
@@ -38,6 +43,7 @@ class SilenceTimer {
     return extends;
   }
 
+  [[nodiscard]] bool is_limit() const { return is_limit_; }
   [[nodiscard]] TimePoint get_expiry() const {
     const Duration grace = is_limit_ ? get_limit_grace(grace_) : grace_;
     return hold_time_ > Duration{} ? arrival_time_ + hold_time_ + grace : kNever;

@@ -119,7 +119,7 @@ void LinkState::handle_bandwidth_changed() {
 
 bool LinkState::is_lease_expiring(LinkId link, TimePoint now) const {
   const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
-  return adjacency != nullptr && adjacency->is_connected() && adjacency->get_expiry() <= now;
+  return adjacency != nullptr && adjacency->is_connected() && adjacency->get_loop_expiry() <= now;
 }
 
 void LinkState::extend_lease(LinkId link, const wire::Lease& message, TimePoint now) {
@@ -200,7 +200,8 @@ std::uint64_t LinkState::get_adjacency_id(LinkId link) const {
 }
 
 bool LinkState::run_keepalive_timer(bool may_advance) {
-  modules_->has_unhandled_tick |= modules_->adjacencies.run_timers(may_advance);
+  modules_->has_unhandled_tick |=
+      modules_->adjacencies.run_timers(may_advance, modules_->database.get_change_time());
   return modules_->has_unhandled_tick;
 }
 

@@ -23,6 +23,37 @@ inline constexpr Duration kPathAgeBudget = kTargetEvidenceAge - std::chrono::mil
 inline constexpr std::uint32_t kAgeBitCount = 12;
 inline constexpr std::uint32_t kUnconfirmedAgeMs = (1U << kAgeBitCount) - 1;
 
+// Covers the rounding of an age and the drift between two clocks.
+inline constexpr Duration kAgeMargin = std::chrono::milliseconds(1);
+
+// Two ages for the same evidence can differ by this much.
+inline constexpr Duration kAgeRoundingError = 2 * kAgeMargin;
+
+// An age counts back from the arrival of the message that the outgoing one echoes. The neighbor subtracts it
+// from the time at which it sent that message, so the clocks of the two routers need not agree.
+constexpr std::uint32_t compute_age_ms(TimePoint evidence_time, TimePoint received_at) {
+  using std::chrono::milliseconds;
+  if (evidence_time < received_at - milliseconds(kUnconfirmedAgeMs) + 2 * kAgeMargin) {
+    return kUnconfirmedAgeMs;
+  }
+  return static_cast<std::uint32_t>(
+      std::chrono::ceil<milliseconds>(received_at - evidence_time + kAgeMargin).count());
+}
+
+constexpr TimePoint compute_confirmation_time(TimePoint echoed_at, std::uint32_t age_ms) {
+  return age_ms < kUnconfirmedAgeMs ? echoed_at - std::chrono::milliseconds(age_ms) : TimePoint::min();
+}
+
+// Tells the assignments of one label apart. It is 0 for an assignment from before the link's connection.
+using LabelTag = std::uint16_t;
+
+// The early keepalives that are due within this time share one wake-up. It is below kMaxHopAllowance.
+inline constexpr Duration kEarlyTickInterval = std::chrono::milliseconds(50);
+// Between two looks for evidence that is late, and two parts of a list that exceeds the send window.
+inline constexpr Duration kMinAgeRetryInterval = std::chrono::milliseconds(20);
+// From the highest limit of a head-end until the expiry.
+inline constexpr Duration kEvidenceSlack = kMaxEvidenceAge - kTargetEvidenceAge;
+
 // The time for which one hop may hold evidence before it passes it on.
 inline constexpr Duration kMinHopAllowance = std::chrono::milliseconds(5);
 inline constexpr Duration kMaxHopAllowance = std::chrono::milliseconds(60);

@@ -14,6 +14,9 @@ struct LinkFrame {
   std::string bytes;
 };
 
+// Names the exchange of two liveness threads during one connection of a link. 0 names none.
+enum class LivenessSessionId : std::uint32_t {};
+
 // A replica session joins the owner of a request log with one of its replicas. The owner connects.
 struct SessionId {
   std::string owner;
@@ -33,6 +36,9 @@ struct Output {
   std::vector<LinkFrame> link_frames;
   std::vector<LinkFrame> link_datagrams;  // Keepalives, which need not wake the peer. Any may be lost.
   std::vector<LinkId> link_closes;
+  // The liveness thread's datagrams of each session travel with its link's connection, until that ends.
+  std::vector<std::pair<LinkId, LivenessSessionId>> liveness_sessions;
+  bool wakes_liveness_thread = false;
   // The neighbor on each is about to restart, so the host derives keys from the connection that outlast it.
   std::vector<LinkId> restarting_links;
   std::vector<LinkFrame> restart_datagrams;  // These use such keys. Any may be lost.

@@ -1,2 +1,2 @@
 pomona_add_module(router DEPENDS model
-  PRIVATE_DEPENDS wire link_state ledger datagram signaling feedback request_log drains tunnels congestion restoration forwarding restart)
+  PRIVATE_DEPENDS wire liveness link_state ledger datagram signaling feedback request_log drains tunnels congestion restoration forwarding restart)

@@ -34,6 +34,8 @@ void Router::begin_slice(Instant now) {
   if (const TimePoint due_time = modules_->slice_times.next_deadline; now.monotonic >= due_time) {
     modules_->context.overload.record_slice(due_time, now.monotonic);
     modules_->begin_work();
+  } else if (modules_->liveness.has_notification()) {
+    modules_->begin_work();
   }
 }
 
@@ -62,7 +64,8 @@ void Router::handle_link_connected(LinkId link) {
 }
 
 void Router::handle_link_closed(LinkId link, std::string_view cause) {
-  modules_->begin_input().link_state.handle_closed(link, cause);
+  modules_->begin_input().liveness.update_links();  // The loss is dated by the last echo.
+  modules_->link_state.handle_closed(link, cause);
   modules_->restart.handle_link_closed(link);
   modules_->propagate_changes();
 }
@@ -209,6 +212,7 @@ StatusView Router::get_status() {
   modules_->congestion.fill_status(status);
   modules_->forwarding.fill_status(status);
   modules_->restart.fill_status(status);
+  status.counters["relayed_links"] = modules_->liveness.count_relayed_links();
   status.counters["path_searches"] = modules_->ted.get_finder().get_search_count();
   for (std::size_t index = 0; index < kWorkClassCount; ++index) {
     status.counters[fmt::format("work_units_{}", get_enum_names(WorkClass{})[index])] =
@@ -223,6 +227,10 @@ Duration Router::get_stall_timeout() const {
 
 void Router::enable_stall_notices() {
   modules_->link_state.get_adjacencies().enable_stall_notices();
+}
+
+LivenessChannel& Router::enable_liveness_thread() {
+  return modules_->liveness.enable_thread();
 }
 
 const RouterSettings& Router::get_settings() const {

@@ -17,6 +17,8 @@
 
 namespace pomona {
 
+class LivenessChannel;
+
 // A host submits no more in one slice, so that links are read and written during a burst.
 inline constexpr std::size_t kMaxCommandsPerSlice = 256;
 
@@ -100,6 +102,8 @@ class Router {
   [[nodiscard]] Duration get_stall_timeout() const;
   // The host always does so. Neighbors then detect this router's silence in time under any load.
   void enable_stall_notices();
+  // Precedes the first slice. The host runs a LivenessAgent on the result, which lives as long as the router.
+  [[nodiscard]] LivenessChannel& enable_liveness_thread();
   [[nodiscard]] const RouterSettings& get_settings() const;
   [[nodiscard]] std::uint64_t get_boot_id() const;
 

@@ -83,7 +83,7 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
     const bool was_blocked = link_state.get_send_budgets(link).is_any_exhausted();
     const bool is_up = link_state.handle_frame(link, *frame, arrival_time);
     if (is_up) {
-      signaling.get_evidence().set_timing(link, link_state.get_timing(link));
+      update_evidence_link(link);
       receive_ages(link, *frame);
     }
     if (!is_up || was_blocked || link_state.needs_frame(link)) {
@@ -100,7 +100,7 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
     link_state.close_link(link, *error);
   } else if (is_up) {
     propagate_changes();  // A detour must know the failures that this frame reports.
-    signaling.get_evidence().set_timing(link, link_state.get_timing(link));
+    update_evidence_link(link);
     repair_notices.handle_frame(link, *frame);
     restoration.get_notifier().handle_frame(*frame, link);
     if (frame->has_repair_feedback()) {
@@ -140,7 +140,7 @@ void Router::Modules::receive_datagram(LinkId link, std::string_view bytes, Time
   const bool is_up = link_state.handle_datagram(link, *frame, arrival_time);
   if (is_up) {
     EvidenceTable& evidence = signaling.get_evidence();
-    evidence.set_timing(link, link_state.get_timing(link));
+    update_evidence_link(link);
     evidence.handle_ages(link, {frame->lsp_ages().data(), static_cast<std::size_t>(frame->lsp_ages_size())},
                          link_state.get_age_origin(link, *frame));
   }
@@ -150,6 +150,11 @@ void Router::Modules::receive_datagram(LinkId link, std::string_view bytes, Time
   } else if (link_state.needs_frame(link)) {
     begin_work();
   }
+}
+
+void Router::Modules::update_evidence_link(LinkId link) {
+  liveness.update_link(link);
+  signaling.get_evidence().set_timing(link, link_state.get_timing(link));
 }
 
 void Router::Modules::receive_ages(LinkId link, const wire::Frame& frame) {
@@ -217,7 +222,7 @@ void Router::Modules::send_frame(LinkId link, bool has_notifications) {
   ScratchFrame frame;
   // Each age counts back from the arrival of the message that this frame echoes, whichever way that came.
   if (link_state.get_adjacencies().find_adjacency(link)->is_up()) {
-    signaling.get_evidence().set_timing(link, link_state.get_timing(link));
+    update_evidence_link(link);
   }
   const SendBudgets budgets = link_state.get_send_budgets(link);
   // Signaling that is not due joins any frame, which also keeps the messages of one LSP in order.

@@ -54,6 +54,7 @@ void Router::Modules::begin_work() {
     return;
   }
   ted.expire_feedback();
+  liveness.apply_notification();
   if (link_state.expire_leases()) {
     scheduler.record_change();
     propagate_changes();

@@ -11,6 +11,7 @@
 #include "core/restoration/restoration.h"
 #include "core/restoration/srlg_planning.h"
 #include "core/restoration/ted_transit_router.h"
+#include "core/router/liveness_sessions.h"
 #include "core/router/repair_notices.h"
 #include "core/router/router.h"
 #include "core/router/scheduler.h"
@@ -59,6 +60,8 @@ struct Router::Modules {
   void preview_frame(LinkId link, std::string_view bytes, TimePoint now);
   void receive_frame(LinkId link, std::string_view bytes, TimePoint arrival_time);
   void receive_datagram(LinkId link, std::string_view bytes, TimePoint arrival_time);
+  // Precedes the signaling and the ages that arrive or leave on `link`, whose adjacency is up.
+  void update_evidence_link(LinkId link);
   void receive_ages(LinkId link, const wire::Frame& frame);
   void fill_ages(LinkId link, wire::Frame& frame, std::size_t max_bytes);
   void send_frames();
@@ -96,6 +99,7 @@ struct Router::Modules {
   ForwardingTable forwarding;
   RestartControl restart{
       {context, settings, ledger, link_state, signaling, log, head_end, congestion, forwarding}};
+  LivenessSessions liveness{context, link_state.get_adjacencies(), signaling.get_evidence()};
   RepairNotices repair_notices{context, ledger, link_state};
 
   // The settings that wait until the request log has stored their replica set.

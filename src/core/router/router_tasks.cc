@@ -95,6 +95,7 @@ void Router::Modules::run_liveness() {
   // Digests and the drift of plans are checked on ticks, so that they need no wake-up of their own.
   EvidenceTable& evidence = signaling.get_evidence();
   if (link_state.run_keepalive_timer(/*may_advance=*/evidence.get_tick_time() <= context.now.monotonic)) {
+    liveness.update_links();
     evidence.update_change_time(context.now.monotonic + get_lease_timers(settings.timers).keepalive_interval);
     context.overload.set_batch_end(context.now.monotonic);  // The batch shares the wake-up of the tick.
     scheduler.wake_task(flooding_task);
@@ -181,6 +182,7 @@ Output Router::Modules::take_output(bool is_flushing) {
     output.session_frames.swap(context.output.session_frames);
     output.session_closes.swap(context.output.session_closes);
   }
+  output.wakes_liveness_thread = liveness.take_wakeup();
   output.next_deadline = slice_times.next_deadline;
   output.read_deadline = slice_times.read_deadline;
   output.batching_end = slice_times.batching_end;

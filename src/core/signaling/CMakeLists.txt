@@ -1,1 +1,1 @@
-pomona_add_module(signaling DEPENDS model wire paths ledger absl::btree absl::flat_hash_map absl::inlined_vector)
+pomona_add_module(signaling DEPENDS model wire paths ledger liveness absl::btree absl::flat_hash_map absl::inlined_vector)

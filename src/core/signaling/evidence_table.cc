@@ -1,22 +1,13 @@
 #include "core/signaling/evidence_table.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace pomona {
 namespace {
 
 using std::chrono::milliseconds;
-
-// Covers the rounding of an age and the drift between two clocks.
-constexpr milliseconds kAgeMargin{1};
-// The early keepalives that are due within this time share one wake-up. It is below kMaxHopAllowance.
-constexpr milliseconds kEarlyTickInterval{50};
-// Between two looks for evidence that is late, and two parts of a list that exceeds the send window.
-constexpr milliseconds kMinRetryInterval{20};
-
-// From the highest limit of a head-end until the expiry.
-constexpr Duration kEvidenceSlack = kMaxEvidenceAge - kTargetEvidenceAge;
 
 // With kMaxWakeupDelay, it covers the longest wait for a core during repairs. See journal/region-loss.md.
 constexpr milliseconds kSuspectExpiryLead{400};
@@ -25,10 +16,6 @@ constexpr milliseconds kSuspectExpiryLead{400};
 constexpr Duration kMaxListingTime = kPathAgeBudget / 2;
 // From the first lost datagram until its ages are repeated on the stream.
 constexpr milliseconds kDatagramFallbackTime{500};
-
-TimePoint compute_confirmation_time(TimePoint echoed_at, std::uint32_t age_ms) {
-  return age_ms < kUnconfirmedAgeMs ? echoed_at - milliseconds(age_ms) : TimePoint::min();
-}
 
 }  // namespace
 
@@ -42,24 +29,28 @@ void EvidenceTable::confirm_tail_end(Label label, const AgeLimit& limit) {
 }
 
 void EvidenceTable::confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
-                                const AgeLimit& downstream_limit) {
+                                const AgeLimit& downstream_limit, LabelTag out_tag) {
   LinkEntries& link = links_.at(out_link);
   link.bindings.bind_label(out_label, label, link.timing.signaling_count);
   const Entry old_entry = entries_.contains(label) ? entries_[label] : Entry{};
   set_entry(label, compute_confirmation_time(link.timing.echoed_at, age_ms),
             downstream_limit.extend(link.timing.round_trip));
+  entries_[label].source = {link.session, out_label, out_tag};
   if (old_entry.list_index != kNotListed) {
-    old_route_evidence_.try_emplace(label, old_entry.confirmed_at);
+    old_route_evidence_.try_emplace(label, read_evidence(old_entry));
     entries_[label].list_index = old_entry.list_index;
     entries_[label].is_expired = old_entry.is_expired;
     entries_[label].is_suspect = old_entry.is_suspect;
+    entries_[label].is_watched = old_entry.is_watched;
+    entries_[label].is_published = old_entry.is_published;
+    publish_entry(label);
   }
 }
 
 // Evidence that met the old limits may barely survive a long bypass. Newer evidence follows it.
 std::optional<TimePoint> EvidenceTable::take_repair(Label label, TimePoint now) {
   const auto old_evidence = old_route_evidence_.find(label);
-  const TimePoint confirmed_at = entries_[label].confirmed_at;
+  const TimePoint confirmed_at = read_evidence(entries_[label]);
   if (old_evidence == old_route_evidence_.end() || confirmed_at + kMaxEvidenceAge <= now ||
       confirmed_at < std::min(old_evidence->second, now - kTargetEvidenceAge)) {
     return std::nullopt;
@@ -80,13 +71,14 @@ std::vector<std::pair<Label, TimePoint>> EvidenceTable::take_repairs(TimePoint n
 
 TimePoint EvidenceTable::get_evidence_time(Label label) const {
   const auto old_evidence = old_route_evidence_.find(label);
-  return old_evidence == old_route_evidence_.end() ? entries_[label].confirmed_at : old_evidence->second;
+  return old_evidence == old_route_evidence_.end() ? read_evidence(entries_[label]) : old_evidence->second;
 }
 
 void EvidenceTable::set_limit(Label label, const AgeLimit& limit) {
   entries_[label].age_limit_ms =
       static_cast<std::uint16_t>(std::clamp(limit.age, Duration{}, kMaxEvidenceAge) / milliseconds(1));
   entries_[label].hop_allowance_ms = static_cast<std::uint8_t>(limit.hop_allowance / milliseconds(1));
+  publish_entry(label);
 }
 
 void EvidenceTable::update_limit(Label label, LinkId in_link, const AgeLimit& limit, TimePoint now) {
@@ -104,6 +96,7 @@ void EvidenceTable::unbind_hop(Label label, LinkId out_link, Label out_label) {
   if (const auto link = links_.find(out_link);
       link != links_.end() && link->second.bindings.find_label(out_label) == label) {
     link->second.bindings.unbind_label(out_label);
+    set_source(label, {});
   }
 }
 
@@ -117,20 +110,32 @@ void EvidenceTable::stop_listing(Label label, LinkId in_link) {
     --listed_count_;
     entries_[label].list_index = kNotListed;
     old_route_evidence_.erase(label);
+    publish_entry(label);
   }
 }
 
 std::uint32_t EvidenceTable::start_listing(Label label, LinkId in_link, TimePoint now) {
   LinkEntries& link = links_.at(in_link);
   add_to_list(link.labels, label);
-  return take_age_ms(entries_[label], link, now);
+  Entry& entry = entries_[label];
+  entry.tag = static_cast<LabelTag>((entry.tag % std::numeric_limits<LabelTag>::max()) + 1);
+  entry.is_inherited = false;
+  entry.in_session = link.session;
+  const std::uint32_t age_ms = take_age_ms(entry, link, now);
+  publish_entry(label);
+  return age_ms;
 }
 
 bool EvidenceTable::start_watching(Label label, TimePoint now) {
   add_to_list(watched_labels_, label);
-  const TimePoint expiry = entries_[label].confirmed_at + kMaxEvidenceAge;
-  entries_[label].is_expired = expiry <= now;
-  entries_[label].is_suspect = false;
+  Entry& entry = entries_[label];
+  entry.listed_evidence = read_evidence(entry);
+  const TimePoint expiry = entry.listed_evidence + kMaxEvidenceAge;
+  entry.is_expired = expiry <= now;
+  entry.is_suspect = false;
+  entry.is_watched = true;
+  has_expired_hop_ |= entry.is_expired;
+  publish_entry(label);
   change_time_ = std::min(change_time_, expiry);
   return expiry > now;
 }
@@ -167,7 +172,7 @@ bool EvidenceTable::is_pacing_list(LinkId in_link, TimePoint now) const {
 
 std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t max_count, TimePoint now) {
   const auto match = links_.find(in_link);
-  if (match == links_.end()) {
+  if (match == links_.end() || match->second.is_relayed) {
     return {};
   }
   LinkEntries& link = match->second;
@@ -201,7 +206,7 @@ std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t 
     for (const Label label : link.labels) {
       schedule_tick(entries_[label], link, now);
     }
-    link.tick_time = std::max(link.tick_time, now + kMinRetryInterval);
+    link.tick_time = std::max(link.tick_time, now + kMinAgeRetryInterval);
   }
   return ages;
 }
@@ -233,8 +238,11 @@ void EvidenceTable::handle_ages(LinkId out_link, std::span<const std::uint32_t> 
       continue;
     }
     Entry& entry = entries_[label];
-    entry.confirmed_at =
-        std::max(entry.confirmed_at, compute_confirmation_time(echoed_at, age & kUnconfirmedAgeMs));
+    if (const TimePoint time = compute_confirmation_time(echoed_at, age & kUnconfirmedAgeMs);
+        time > entry.confirmed_at) {
+      entry.confirmed_at = time;
+      publish_entry(label);
+    }
     if ((entry.is_expired || (!old_route_evidence_.empty() && has_unreported_repair(label))) &&
         entry.confirmed_at + kMaxEvidenceAge > echoed_at) {
       change_time_ = TimePoint::min();
@@ -264,14 +272,16 @@ bool EvidenceTable::check_keepalive_due(LinkEntries& link, TimePoint now) {
            schedule_tick(entry, link, now);
            has_late_evidence_ |= is_evidence_late(entry, TimePoint(), now);
            return get_due_time(entry) <= now + kEarlyTickInterval &&
-                  std::min(entry.confirmed_at, link.timing.received_at) > entry.listed_evidence;
+                  std::min(read_evidence(entry), link.timing.received_at) >
+                      entry.listed_evidence + kAgeRoundingError;
          });
 }
 
-bool EvidenceTable::is_evidence_late(const Entry& entry, TimePoint start, TimePoint now) {
+bool EvidenceTable::is_evidence_late(const Entry& entry, TimePoint start, TimePoint now) const {
   const milliseconds limit(entry.age_limit_ms);
-  return entry.confirmed_at <= now - limit &&
-         entry.confirmed_at > std::max(start - limit, now - kMaxEvidenceAge);
+  const TimePoint confirmed_at = read_evidence(entry);
+  return confirmed_at <= now - limit &&
+         confirmed_at > std::max(start + kAgeRoundingError - limit, now - kMaxEvidenceAge);
 }
 
 // While a router batches, late evidence is probably queued, and a request would add to the load.
@@ -279,7 +289,7 @@ TimePoint EvidenceTable::get_lateness_check_time() const {
   if (batching_delay_ > Duration{} || change_time_ == kNever || change_time_ == TimePoint::min()) {
     return kNever;
   }
-  return std::max(change_time_ - kEvidenceSlack, lateness_checked_at_ + kMinRetryInterval);
+  return std::max(change_time_ - kEvidenceSlack, lateness_checked_at_ + kMinAgeRetryInterval);
 }
 
 std::vector<LinkId> EvidenceTable::take_late_links(TimePoint now) {
@@ -326,6 +336,7 @@ std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
     return changes;
   }
   change_time_ = kNever;
+  has_expired_hop_ = false;
   for (const Label label : watched_labels_) {
     Entry& entry = entries_[label];
     const TimePoint expiry = get_expiry(label);
@@ -333,6 +344,7 @@ std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
       entry.is_expired = expiry <= now;
       changes.push_back({label, expiry > now});
     }
+    has_expired_hop_ |= entry.is_expired;
     if (expiry > now) {
       change_time_ = std::min(change_time_, expiry);
     }
@@ -341,8 +353,17 @@ std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
 }
 
 void EvidenceTable::update_change_time(TimePoint next_tick) {
-  if (change_time_ == TimePoint::min() || change_time_ > next_tick + kEvidenceSlack ||
-      !old_route_evidence_.empty()) {
+  if (change_time_ == TimePoint::min()) {
+    return;
+  }
+  // The thread does not report the evidence of a suspect hop, so each tick looks for it.
+  if (has_expired_hop_ && std::ranges::any_of(watched_labels_, [&](Label label) {
+        return entries_[label].is_expired && get_expiry(label) > next_tick;
+      })) {
+    change_time_ = TimePoint::min();
+    return;
+  }
+  if (change_time_ > next_tick + kEvidenceSlack || !old_route_evidence_.empty()) {
     return;
   }
   change_time_ = kNever;
@@ -354,7 +375,8 @@ void EvidenceTable::update_change_time(TimePoint next_tick) {
 }
 
 void EvidenceTable::set_entry(Label label, TimePoint confirmed_at, const AgeLimit& limit) {
-  entries_.set_value(label, {.confirmed_at = confirmed_at});
+  const LabelTag last_tag = entries_.contains(label) ? entries_[label].tag : 0;
+  entries_.set_value(label, {.confirmed_at = confirmed_at, .tag = last_tag});
   set_limit(label, limit);
 }
 
@@ -373,31 +395,26 @@ TimePoint EvidenceTable::get_due_time(const Entry& entry) const {
 
 void EvidenceTable::schedule_tick(const Entry& entry, LinkEntries& link, TimePoint now) const {
   // Evidence that has already expired at the head-end is not worth an early keepalive.
-  if (now >= entry.listed_evidence + kMaxEvidenceAge) {
+  if (link.is_relayed || now >= entry.listed_evidence + kMaxEvidenceAge) {
     return;
   }
-  const milliseconds max_interval = milliseconds(entry.hop_allowance_ms) - 2 * kAgeMargin;
+  const Duration max_interval = milliseconds(entry.hop_allowance_ms) - 2 * kAgeMargin;
   TimePoint time = std::max(get_due_time(entry), now + std::min(kEarlyTickInterval, max_interval));
   // Evidence that is past its unreduced limit, as after a long bypass, must gain time at each hop.
   if (batching_delay_ == Duration{}) {
     const TimePoint limit_time = entry.listed_evidence + milliseconds(entry.age_limit_ms);
-    time = std::min(time, std::max(limit_time, now + kMinRetryInterval));
+    time = std::min(time, std::max(limit_time, now + kMinAgeRetryInterval));
   }
   link.tick_time = std::min(link.tick_time, time);
 }
 
-// The age counts back from the arrival of the frame that the outgoing one echoes. The neighbor subtracts it
-// from the time at which it sent that frame, so the clocks of the two routers need not agree.
 std::uint32_t EvidenceTable::take_age_ms(Entry& entry, LinkEntries& link, TimePoint now) const {
-  const TimePoint received_at = link.timing.received_at;
-  const TimePoint evidence_time = std::min(entry.confirmed_at, received_at);
-  entry.listed_evidence = evidence_time;
-  if (evidence_time < received_at - milliseconds(kUnconfirmedAgeMs) + 2 * kAgeMargin) {
-    return kUnconfirmedAgeMs;
+  entry.listed_evidence = std::min(read_evidence(entry), link.timing.received_at);
+  const std::uint32_t age_ms = compute_age_ms(entry.listed_evidence, link.timing.received_at);
+  if (age_ms != kUnconfirmedAgeMs) {
+    schedule_tick(entry, link, now);
   }
-  schedule_tick(entry, link, now);
-  return static_cast<std::uint32_t>(
-      (std::chrono::ceil<milliseconds>(received_at - evidence_time) + kAgeMargin).count());
+  return age_ms;
 }
 
 }  // namespace pomona

@@ -3,7 +3,8 @@
 // docs/protocol/evidence.md.
 //
 // An entry is named by its hop's incoming label. Entries are apart from the hops because every tick reads
-// all.
+// all. On a link with a session, the liveness thread receives and sends ages too. It gets a copy of each
+// entry that such a link concerns, and the evidence that it has received counts whenever an entry is read.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,6 +13,7 @@
 #include <span>
 #include <vector>
 
+#include "core/liveness/liveness_channel.h"
 #include "core/signaling/label_array.h"
 #include "core/signaling/label_bindings.h"
 #include "core/signaling/messages.h"
@@ -26,14 +28,23 @@ class EvidenceTable {
   // A late router lowers its age limits by `limit_reduction`, since its keepalives leave late. With a
   // `batching_delay`, its early keepalives share wake-ups.
   void set_overload_limits(Duration limit_reduction, Duration batching_delay = {});
-  void remove_link(LinkId link) { links_.erase(link); }
+  void remove_link(LinkId link);
+
+  // `channel` outlives this table, and is required for any session.
+  void set_liveness_channel(LivenessChannel& channel) { channel_ = &channel; }
+  // Precedes all signaling of the session's connection, and the end of the session that it replaces.
+  void set_session(LinkId link, LivenessSessionId session);
+  // While the thread relays the ages of `in_link`, keepalives have none.
+  void set_relayed(LinkId in_link, bool is_relayed);
+  // See LivenessChannel::has_notification.
+  void handle_thread_notification();
 
   void confirm_tail_end(Label label, const AgeLimit& limit);
   // A Resv with `out_label` and `age_ms` has arrived on `out_link`. `downstream_limit` is that of its sender.
   // For a RepairResv, a listed hop requires stop_listing. A watched one stays confirmed by the evidence for
   // its old route until take_repair.
   void confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
-                   const AgeLimit& downstream_limit);
+                   const AgeLimit& downstream_limit, LabelTag out_tag = 0);
   // Succeeds once, when the evidence for the new route of a watched hop is recent enough to report it.
   // Returns the time of the last evidence for the old route.
   std::optional<TimePoint> take_repair(Label label, TimePoint now);
@@ -51,6 +62,10 @@ class EvidenceTable {
 
   // The hop's Resv leaves on `in_link`, whose keepalives list it from now on. Returns the Resv's age_ms.
   std::uint32_t start_listing(Label label, LinkId in_link, TimePoint now);
+  // For the same Resv. It needs none on a link without a session.
+  [[nodiscard]] LabelTag get_tag(Label label) const {
+    return entries_[label].in_session == LivenessSessionId{} ? LabelTag{} : entries_[label].tag;
+  }
   // This router is the head-end of the hop, and reports it. Returns whether it is confirmed at `now`.
   bool start_watching(Label label, TimePoint now);
   // The evidence of a watched hop expires earlier while it is suspect, which start_watching ends.
@@ -58,7 +73,7 @@ class EvidenceTable {
   // Whether any established hop is listed or watched.
   [[nodiscard]] bool has_entries() const { return listed_count_ > 0; }
   [[nodiscard]] bool has_evidence_since(Label label, TimePoint time) const {
-    return entries_[label].confirmed_at >= time;
+    return read_evidence(entries_[label]) >= time;
   }
   // The time of the last evidence for the route with which a watched hop was last reported.
   [[nodiscard]] TimePoint get_evidence_time(Label label) const;
@@ -112,14 +127,22 @@ class EvidenceTable {
     TimePoint confirmed_at = TimePoint::min();     // Every link downstream has worked at or after this time.
     TimePoint listed_evidence = TimePoint::min();  // The time that the upstream neighbor was last given.
     std::uint32_t list_index = kNotListed;         // In LinkEntries::labels, or in watched_labels_.
+    EvidenceSource source;
+    LivenessSessionId in_session{};
+    LabelTag tag = 0;  // Of the label's last assignment.
     std::uint16_t age_limit_ms = 0;
     std::uint8_t hop_allowance_ms = 0;
     bool is_expired : 1 = false;  // For a watched hop, as last reported.
     bool is_suspect : 1 = false;
+    bool is_watched : 1 = false;
+    bool is_inherited : 1 = false;  // Its Resv has left before `in_session`, which knows it by the tag 0.
+    bool is_published : 1 = false;  // The thread has a copy.
   };
 
   struct LinkEntries {
     LinkTiming timing;
+    LivenessSessionId session{};
+    bool is_relayed = false;
     std::vector<Label> labels;  // The listed hops that enter by this link.
     std::size_t next_list_index = 0;
     std::size_t unlisted_count = 0;  // Of the pass over `labels` that began at `pass_start`.
@@ -136,6 +159,11 @@ class EvidenceTable {
     LabelBindings bindings;
   };
 
+  // Returns `confirmed_at`, or the newer evidence that the thread has received.
+  [[nodiscard]] TimePoint read_evidence(const Entry& entry) const;
+  // Brings the thread's copy up to date.
+  void publish_entry(Label label);
+  void set_source(Label label, const EvidenceSource& source);
   void set_entry(Label label, TimePoint confirmed_at, const AgeLimit& limit);
   // Of a watched hop.
   [[nodiscard]] TimePoint get_expiry(Label label) const;
@@ -146,11 +174,12 @@ class EvidenceTable {
   // When the age that was last listed for `entry` reaches its limit.
   [[nodiscard]] TimePoint get_due_time(const Entry& entry) const;
   // Whether the evidence of `entry` has passed its limit after `start`, and has not expired.
-  static bool is_evidence_late(const Entry& entry, TimePoint start, TimePoint now);
+  [[nodiscard]] bool is_evidence_late(const Entry& entry, TimePoint start, TimePoint now) const;
   [[nodiscard]] TimePoint get_lateness_check_time() const;
   // Schedules the next check if it returns false.
   bool check_keepalive_due(LinkEntries& link, TimePoint now);
 
+  LivenessChannel* channel_ = nullptr;
   LabelArray<Entry> entries_;
   absl::flat_hash_map<LinkId, LinkEntries> links_;
   std::vector<Label> watched_labels_;
@@ -162,6 +191,7 @@ class EvidenceTable {
   TimePoint change_time_ = kNever;
   TimePoint lateness_checked_at_;
   bool has_late_evidence_ = false;  // Of a listed hop.
+  bool has_expired_hop_ = false;    // Among the watched ones, as of take_changes.
   std::uint64_t overdue_list_count_ = 0;
 };
 

@@ -38,6 +38,13 @@ class LabelBindings {
     return std::ranges::any_of(labels_, [&](const auto& entry) { return predicate(entry.second.label); });
   }
 
+  // Calls `visit` with the outgoing and the incoming label of each hop, in no particular order.
+  void for_each_binding(const auto& visit) const {
+    for (const auto& [out_label, binding] : labels_) {
+      visit(out_label, binding.label);
+    }
+  }
+
   // Like find_label, for each label of the neighbor's lists in turn. A list usually repeats the last one, and
   // reading that in order costs a fraction of the cache misses of the hash table.
   Label find_listed_label(Label out_label, std::uint64_t signaling_count) {

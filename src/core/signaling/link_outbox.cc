@@ -99,6 +99,7 @@ std::size_t LinkOutbox::fill_batch(HopTable& hops, EvidenceTable& evidence, Time
           return 0;
         }
         resv.age_ms = evidence.start_listing(resv.label, link_, now);
+        resv.tag = evidence.get_tag(resv.label);
         resv.age_limit = evidence.get_limit(resv.label);
         return encode_and_measure(resv, batch.add_resvs());
       },
@@ -108,9 +109,9 @@ std::size_t LinkOutbox::fill_batch(HopTable& hops, EvidenceTable& evidence, Time
         if (bound == nullptr || bound->link != link_ || !bound->queued_repair) {
           return 0;
         }
-        return repairs.add_repair_resv(*hop, *std::exchange(bound->queued_repair, std::nullopt),
-                                       evidence.start_listing(queued.label, link_, now),
-                                       evidence.get_limit(queued.label));
+        const std::uint32_t age_ms = evidence.start_listing(queued.label, link_, now);
+        return repairs.add_repair_resv(*hop, *std::exchange(bound->queued_repair, std::nullopt), age_ms,
+                                       evidence.get_limit(queued.label), evidence.get_tag(queued.label));
       },
       [&](QueuedPath queued) -> std::size_t {
         Hop* hop = hops.find_by_out_link(queued.lsp, link_);

@@ -299,6 +299,7 @@ void encode_message(const ResvMessage& message, wire::Resv& encoded) {
   encode_lsp(message.lsp, encoded);
   encoded.set_label(message.label);
   encoded.set_age_ms(message.age_ms);
+  encoded.set_tag(message.tag);
   encode_age_limit(message.age_limit, encoded);
   encoded.set_detour_count(message.detour_count);
   encoded.mutable_free_mbps()->Add(message.samples.begin(), message.samples.end());
@@ -316,6 +317,7 @@ ResvMessage decode_message(const wire::Resv& encoded) {
           .victims = decode_names(encoded.victims()),
           .victim_count = encoded.victim_count(),
           .age_ms = encoded.age_ms(),
+          .tag = static_cast<LabelTag>(encoded.tag()),
           .age_limit = decode_age_limit(encoded)};
 }
 

@@ -75,6 +75,7 @@ struct ResvMessage {
   std::vector<TunnelName> victims;
   std::uint32_t victim_count = 0;
   std::uint32_t age_ms = 0;
+  LabelTag tag = 0;
   AgeLimit age_limit;
   bool is_restoration = false;  // Each hop takes it from its Path.
 };

@@ -90,13 +90,14 @@ std::size_t RepairEncoder::add_message(const RouteUpdateMessage& message) {
 }
 
 std::size_t RepairEncoder::add_repair_resv(const Hop& hop, const QueuedRepair& repair, std::uint32_t age_ms,
-                                           const AgeLimit& age_limit) {
+                                           const AgeLimit& age_limit, LabelTag tag) {
   wire::RepairResv& encoded = *batch_.add_repair_resvs();
   encode_lsp(hop.path.lsp, encoded);
   encoded.set_label(hop.in_label);
   encoded.set_is_planned(repair.is_planned);
   encoded.set_slack_us(encode_slack(repair.due_time));
   encoded.set_age_ms(age_ms);
+  encoded.set_tag(tag);
   encode_age_limit(age_limit, encoded);
   if (repair.extends_bypass) {
     encode_path_attributes(hop.path, *encoded.mutable_path());

@@ -27,7 +27,7 @@ class RepairEncoder {
   std::size_t add_message(const SpliceMessage& message);
   std::size_t add_message(const RouteUpdateMessage& message);
   std::size_t add_repair_resv(const Hop& hop, const QueuedRepair& repair, std::uint32_t age_ms,
-                              const AgeLimit& age_limit);
+                              const AgeLimit& age_limit, LabelTag tag);
 
  private:
   void encode_links(std::span<const LinkId> links, google::protobuf::RepeatedField<std::uint32_t>& indexes);

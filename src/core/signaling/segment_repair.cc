@@ -402,7 +402,8 @@ void SegmentRepair::accept_repair(Hop& hop, const wire::RepairResv& resv, LinkId
     evidence_.stop_listing(hop.in_label, hop.get_in_link());
   }
   const AgeLimit limit = decode_age_limit(resv);
-  evidence_.confirm_hop(hop.in_label, link, resv.label(), resv.age_ms(), limit);
+  evidence_.confirm_hop(hop.in_label, link, resv.label(), resv.age_ms(), limit,
+                        static_cast<LabelTag>(resv.tag()));
   // A merge point knows only the declared delays of its bypass. If the measured ones are longer, the limits
   // that a RepairResv adds up exceed the target, and the head-end assigns them again from there.
   if (is_head_end &&

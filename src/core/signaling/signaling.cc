@@ -303,7 +303,7 @@ void Signaling::handle_message(ResvMessage resv, LinkId link) {
     evidence_.unbind_label(link, resv.label);
     return;
   }
-  evidence_.confirm_hop(hop->in_label, link, resv.label, resv.age_ms, resv.age_limit);
+  evidence_.confirm_hop(hop->in_label, link, resv.label, resv.age_ms, resv.age_limit, resv.tag);
   if (resv.recorded_route.size() > hop->path.hop_index) {
     hop->path.explicit_route = resv.recorded_route;
   }

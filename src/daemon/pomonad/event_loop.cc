@@ -1,6 +1,5 @@
 #include "daemon/pomonad/event_loop.h"
 
-#include <thread>
 #include <utility>  // Asio 1.74 needs it first.
 
 #include <boost/asio/io_context.hpp>
@@ -46,9 +45,9 @@ EventLoop::~EventLoop() = default;
 void EventLoop::wait_until(TimePoint deadline, TimePoint batching_end) {
   const TimePoint now = read_monotonic_clock();
   if (has_exhausted_api_budget_ || deadline <= now) {
-    std::this_thread::sleep_for(kYieldTime);
+    poller_.sleep_until(now + kYieldTime);
   } else if (!may_have_api_handlers_ && now < batching_end) {
-    std::this_thread::sleep_for(batching_end - now);
+    poller_.sleep_until(batching_end);
     ++wakeup_count_;
   } else if (!may_have_api_handlers_) {
     poller_.wait_and_run_handlers(std::min(deadline - now, kMaxWaitTime));

@@ -22,6 +22,7 @@ RouterHost::RouterHost(Poller& poller, Transport& transport, const RouterSetting
       transport_(transport),
       publish_events_(std::move(publish_events)),
       router_(settings, stored_state, draw_seed(), read_clocks()),
+      liveness_(poller, router_.enable_liveness_thread(), transport.get_liveness_socket()),
       storage_(std::move(store), make_storage_callbacks()) {
   router_.enable_stall_notices();
   router_.set_abandonment_check([this](RequestId request) {
@@ -81,14 +82,21 @@ TimePoint RouterHost::get_next_deadline() const {
              : std::min({next_deadline_, transport_.get_next_deadline(), transport_.get_dial_deadline()});
 }
 
+TransportCounters RouterHost::get_transport_counters() const {
+  TransportCounters counters = transport_.get_counters();
+  liveness_.add_counters(counters);
+  return counters;
+}
+
 bool RouterHost::has_inputs() const {
-  return transport_.has_events() || !commands_.empty() || storage_results_.has_values();
+  return transport_.has_events() || liveness_.has_woken_loop() || !commands_.empty() ||
+         storage_results_.has_values();
 }
 
 void RouterHost::begin_slice() {
   ++slice_count_;
   Instant now = read_clocks();
-  if (now.monotonic >= read_deadline_) {
+  if (liveness_.take_loop_wakeup() || now.monotonic >= read_deadline_) {
     transport_.read_datagrams();
     transport_.run_timers(read_monotonic_clock());
     now = read_clocks();
@@ -202,6 +210,14 @@ void RouterHost::send_frames(const Output& output) {
   }
   transport_.flush_frames();
   transport_.send_datagrams(output.link_datagrams);
+  for (const auto& [link, session] : output.liveness_sessions) {
+    if (std::shared_ptr<LivenessPath> path = transport_.open_liveness_path(link, session)) {
+      liveness_.add_path(std::move(path));
+    }
+  }
+  if (output.wakes_liveness_thread || !output.liveness_sessions.empty()) {
+    liveness_.wake_thread();
+  }
   transport_.prepare_restart_paths(output.restarting_links);
   transport_.send_restart_datagrams(output.restart_datagrams);
   for (const LinkId link : output.link_closes) {

@@ -11,6 +11,7 @@
 #include "core/router/router.h"
 #include "daemon/storage/storage_thread.h"
 #include "daemon/transport/clock.h"
+#include "daemon/transport/liveness_thread.h"
 #include "daemon/transport/mailbox.h"
 #include "daemon/transport/transport.h"
 
@@ -53,6 +54,8 @@ class RouterHost {
 
   [[nodiscard]] bool is_shedding_load() const { return is_shedding_load_; }
   [[nodiscard]] std::uint64_t get_boot_id() const { return router_.get_boot_id(); }
+  // Those of the transport and of the liveness thread.
+  [[nodiscard]] TransportCounters get_transport_counters() const;
   [[nodiscard]] std::uint64_t get_slice_count() const { return slice_count_; }
 
  private:
@@ -78,6 +81,7 @@ class RouterHost {
   Transport& transport_;
   EventHandler publish_events_;
   Router router_;
+  LivenessThread liveness_;
   TimePoint next_deadline_{};
   TimePoint read_deadline_{};
   TimePoint slice_start_;

@@ -1,2 +1,2 @@
-pomona_add_module(transport DEPENDS files config emulation model OpenSSL::SSL
+pomona_add_module(transport DEPENDS files config emulation liveness model OpenSSL::SSL
                   PRIVATE_DEPENDS absl::strings Boost::headers Threads::Threads)

@@ -1,5 +1,8 @@
 #include "daemon/transport/datagram_cipher.h"
 
+#include <openssl/hmac.h>
+
+#include <bit>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 #include <utility>
@@ -14,10 +17,23 @@ using boost::endian::load_big_u64;
 using boost::endian::store_big_u64;
 
 constexpr std::uint64_t kReplayWindowSize = 64;
-constexpr std::size_t kSequenceOffset = 8;
 constexpr std::size_t kPayloadOffset = EpochCipher::kHeaderBytes + sizeof(std::uint64_t);
 
 }  // namespace
+
+DatagramSecretSource make_derived_secret_source(const DatagramSecrets& root) {
+  return [root](std::uint64_t epoch) {
+    std::array<unsigned char, sizeof(epoch)> message{};
+    store_big_u64(message.data(), epoch);
+    std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+    POMONA_CHECK(HMAC(EVP_sha384(), &root, sizeof(root), message.data(), message.size(), digest.data(),
+                      nullptr) != nullptr,
+                 "cannot derive the datagram keys of epoch {}: {}", epoch, take_tls_error());
+    std::array<unsigned char, sizeof(DatagramSecrets)> bytes{};
+    std::memcpy(bytes.data(), digest.data(), bytes.size());
+    return std::bit_cast<DatagramSecrets>(bytes);
+  };
+}
 
 bool ReplayWindow::is_fresh(std::uint64_t sequence) const {
   const std::uint64_t distance = highest_sequence_ - sequence;
@@ -73,16 +89,17 @@ void DatagramSealer::seal_datagram(const DatagramContent& content, std::string& 
   output.resize(output.size() + size);
   auto* datagram = reinterpret_cast<unsigned char*>(&output[output.size() - size]);
   store_big_u64(datagram, connection_id_);
-  store_big_u64(datagram + kSequenceOffset, sequence);
+  store_big_u64(datagram + kDatagramSequenceOffset, sequence);
   store_big_u64(datagram + EpochCipher::kHeaderBytes, content.due_time_us);
   std::ranges::copy(content.payload, datagram + kPayloadOffset);
   POMONA_CHECK(cipher_.transform_datagram(sequence, {datagram, size}), "cannot encrypt a datagram: {}",
                take_tls_error());
 }
 
-DatagramOpener::DatagramOpener(DatagramSecretSource source)
+DatagramOpener::DatagramOpener(DatagramSecretSource source, std::uint64_t last_sequence)
     : connection_id_(load_big_u64(source(0).connection_id.data())),
-      cipher_(source(0), /*is_sealing=*/false),
+      window_(last_sequence),
+      cipher_(source(last_sequence / kDatagramsPerEpoch), /*is_sealing=*/false),
       source_(std::move(source)) {}
 
 std::optional<std::uint64_t> DatagramOpener::read_connection_id(std::span<const unsigned char> datagram) {
@@ -94,7 +111,7 @@ std::optional<DatagramContent> DatagramOpener::open_datagram(std::span<unsigned 
   if (read_connection_id(datagram) != connection_id_) {
     return std::nullopt;
   }
-  const std::uint64_t sequence = load_big_u64(&datagram[kSequenceOffset]);
+  const std::uint64_t sequence = load_big_u64(&datagram[kDatagramSequenceOffset]);
   const std::uint64_t epoch = sequence / kDatagramsPerEpoch;
   const std::uint64_t current_epoch = window_.get_highest_sequence() / kDatagramsPerEpoch;
   if (!window_.is_fresh(sequence) || epoch < current_epoch || epoch > current_epoch + 1) {

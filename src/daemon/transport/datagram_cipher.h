@@ -27,16 +27,26 @@ struct DatagramSecrets {
 
 using DatagramSecretSource = std::function<DatagramSecrets(std::uint64_t epoch)>;
 
+// The sequence numbers of the liveness thread's datagrams follow this one. So their epochs, and with them
+// their keys, are not those of the event loop.
+inline constexpr std::uint64_t kFirstLivenessSequence = std::uint64_t{1} << 63U;
+inline constexpr std::size_t kDatagramSequenceOffset = 8;
+
+// Derives the secrets of each epoch from `root`, so the result needs no access to the TLS connection.
+DatagramSecretSource make_derived_secret_source(const DatagramSecrets& root);
+
 // Accepts each sequence number at most once (RFC 4303, section 3.4.3).
 class ReplayWindow {
  public:
+  explicit ReplayWindow(std::uint64_t last_sequence = 0) : highest_sequence_(last_sequence) {}
+
   [[nodiscard]] bool is_fresh(std::uint64_t sequence) const;
   // Requires is_fresh(sequence).
   void record_sequence(std::uint64_t sequence);
   [[nodiscard]] std::uint64_t get_highest_sequence() const { return highest_sequence_; }
 
  private:
-  std::uint64_t highest_sequence_ = 0;
+  std::uint64_t highest_sequence_;
   std::uint64_t seen_mask_ = 1;  // Bit n stands for `highest_sequence_` - n. No datagram has the number 0.
 };
 
@@ -70,7 +80,6 @@ inline constexpr std::uint64_t kDatagramsPerEpoch = std::uint64_t{1} << 23U;
 
 class DatagramSealer {
  public:
-  // Only tests start with another `last_sequence`.
   explicit DatagramSealer(DatagramSecretSource source, std::uint64_t last_sequence = 0);
 
   // Appends one datagram to `output`.
@@ -85,7 +94,7 @@ class DatagramSealer {
 
 class DatagramOpener {
  public:
-  explicit DatagramOpener(DatagramSecretSource source);
+  explicit DatagramOpener(DatagramSecretSource source, std::uint64_t last_sequence = 0);
 
   // Returns nullopt for a datagram that is too short to be one.
   static std::optional<std::uint64_t> read_connection_id(std::span<const unsigned char> datagram);

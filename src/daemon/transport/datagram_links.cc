@@ -1,7 +1,6 @@
 #include "daemon/transport/datagram_links.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "daemon/transport/clock.h"
 
@@ -10,9 +9,6 @@ namespace {
 
 static_assert(kDatagramEnvelopeBytes + kMaxLinkDatagramBytes <= kMaxDatagramBytes);
 
-constexpr std::size_t kBatchSize = 24;
-// This bounds what a flood of datagrams adds to a slice. A full socket holds fewer.
-constexpr int kMaxBatchesPerRead = 64;
 // The keepalives of more links could overflow the socket between two ticks.
 constexpr std::size_t kMaxDeferredLinkCount = 32;
 // With one more list of ages, a stall notice is still within the peer's replay window.
@@ -24,6 +20,7 @@ constexpr Duration kLongStallTime = std::chrono::milliseconds(250);
 
 DatagramLinks::Socket::Socket(DatagramLinks& owner, FileDescriptor socket)
     : descriptor(std::move(socket)),
+      liveness_descriptor(open_liveness_socket(descriptor)),
       watch(owner.environment_.poller, descriptor.get(),
             [&owner](std::uint32_t /*events*/) { owner.read_datagrams(); }),
       host(convert_to_endpoint(find_own_address(descriptor).value()).host) {}
@@ -54,17 +51,14 @@ void DatagramLinks::add_connection(LinkId link, Connection& connection) {
         [&tls, is_acceptor](std::uint64_t epoch) { return tls.export_datagram_secrets(is_acceptor, epoch); };
   };
   const bool is_dialed = connection.get_peer().is_dialed;
-  Address address;
-  if (const auto peer = is_dialed ? find_peer_address(connection.get_socket()) : std::nullopt) {
-    address.length = std::min<socklen_t>(peer->length, sizeof(address.storage));
-    std::memcpy(&address.storage, &peer->storage, address.length);
-  }
+  const SocketAddress own_address = find_own_address(connection.get_socket()).value();
+  const auto peer_address = is_dialed ? find_peer_address(connection.get_socket()) : std::nullopt;
+  Socket& socket = is_dialed ? choose_dialer_socket(own_address) : sockets_.front();
   links_.push_back({.id = link,
                     .connection = &connection,
-                    .socket = is_dialed
-                                  ? &choose_dialer_socket(find_own_address(connection.get_socket()).value())
-                                  : &sockets_.front(),
-                    .address = address,
+                    .socket = &socket,
+                    .target = {socket.descriptor.get(), DatagramAddress::narrow(own_address),
+                               peer_address ? DatagramAddress::narrow(*peer_address) : DatagramAddress()},
                     .is_dialed = is_dialed,
                     .sealer = DatagramSealer(make_source(!is_dialed)),
                     .opener = DatagramOpener(make_source(is_dialed))});
@@ -77,6 +71,9 @@ void DatagramLinks::remove_connection(const Connection& connection) {
     const auto is_of_link = [id = link->id](const HeldDatagram& datagram) { return datagram.link == id; };
     std::erase_if(outgoing_, is_of_link);
     std::erase_if(incoming_, is_of_link);
+    if (link->liveness_path) {
+      link->liveness_path->is_closed = true;
+    }
     links_.erase(link);
     are_notices_valid_ = false;
     update_watch();
@@ -106,7 +103,8 @@ void DatagramLinks::queue_datagram(LinkId link, std::string_view payload, TimePo
   }
   ++environment_.counters.frames_sent;
   ++environment_.counters.datagrams_sent;
-  const TimePoint due_time = entry->address.length == 0 ? kNever : entry->connection->admit_datagram(now);
+  const TimePoint due_time =
+      entry->target.peer_address.length == 0 ? kNever : entry->connection->admit_datagram(now);
   if (due_time == kNever) {
     return;
   }
@@ -118,10 +116,8 @@ void DatagramLinks::queue_datagram(LinkId link, std::string_view payload, TimePo
 }
 
 void DatagramLinks::seal_datagram(Link& link, const DatagramContent& content) {
-  link.sealer.seal_datagram(content, sealed_bytes_);
+  batch_.seal_datagram(link.sealer, link.target, content);
   are_notices_valid_ &= ++link.notice_age < kMaxNoticeAge;
-  sealed_.push_back(
-      {link.socket->descriptor.get(), link.address, kDatagramEnvelopeBytes + content.payload.size()});
 }
 
 void DatagramLinks::flush_datagrams(TimePoint now) {
@@ -135,35 +131,7 @@ void DatagramLinks::flush_datagrams(TimePoint now) {
     }
   }
   std::erase_if(outgoing_, [now](const HeldDatagram& datagram) { return datagram.due_time <= now; });
-  send_sealed_datagrams();
-}
-
-// A datagram that the kernel refuses is lost, like one that a firewall drops.
-void DatagramLinks::send_sealed_datagrams() {
-  char* bytes = sealed_bytes_.data();
-  for (std::span unsent(sealed_); !unsent.empty();) {
-    std::array<mmsghdr, kBatchSize> messages;
-    std::array<iovec, kBatchSize> buffers;
-    const int socket = unsent.front().descriptor;
-    const auto other =
-        std::ranges::find_if(unsent, [=](const auto& next) { return next.descriptor != socket; });
-    const std::size_t count = std::min<std::size_t>(other - unsent.begin(), kBatchSize);
-    for (std::size_t index = 0; index < count; ++index) {
-      auto& [descriptor, address, size] = unsent[index];
-      buffers[index] = {std::exchange(bytes, bytes + size), size};
-      messages[index] = {{.msg_name = &address.storage,
-                          .msg_namelen = address.length,
-                          .msg_iov = &buffers[index],
-                          .msg_iovlen = 1}};
-      environment_.counters.bytes_sent += size;
-    }
-    for (std::size_t index = 0; index < count; ++environment_.counters.write_calls) {
-      index += std::max(sendmmsg(socket, &messages[index], count - index, 0), 1);
-    }
-    unsent = unsent.subspan(count);
-  }
-  sealed_.clear();
-  sealed_bytes_.clear();
+  batch_.send_datagrams(environment_.counters);
 }
 
 TimePoint DatagramLinks::get_next_deadline() const {
@@ -178,10 +146,8 @@ void DatagramLinks::update_stall_notices() {
   std::vector<StallNotice> notices;
   for (Link& link : links_) {
     link.notice_age = 0;
-    if (link.address.length != 0 && link.connection->is_passing()) {
-      notices.push_back({.socket = link.socket->descriptor.get(),
-                         .address = link.address.widen(),
-                         .emulated_delay = link.connection->get_emulated_delay()});
+    if (link.target.peer_address.length != 0 && link.connection->is_passing()) {
+      notices.push_back({.target = link.target, .emulated_delay = link.connection->get_emulated_delay()});
       link.sealer.seal_datagram({}, notices.back().bytes);
     }
   }
@@ -214,36 +180,14 @@ void DatagramLinks::read_datagrams() {
     std::erase_if(incoming_, [now](const HeldDatagram& datagram) { return datagram.due_time <= now; });
   }
   for (const Socket& socket : sockets_) {
-    for (int count = 0; count < kMaxBatchesPerRead && read_batch(socket);) {
-      ++count;
-    }
+    receive_datagrams(
+        socket.descriptor.get(), environment_.counters,
+        [this](auto datagram, const auto& source, TimePoint now) { handle_datagram(datagram, source, now); });
   }
 }
 
-bool DatagramLinks::read_batch(const Socket& socket) {
-  std::array<std::array<unsigned char, kMaxDatagramBytes>, kBatchSize> datagrams;
-  std::array<Address, kBatchSize> sources;
-  std::array<iovec, kBatchSize> buffers;
-  std::array<mmsghdr, kBatchSize> messages;
-  for (std::size_t index = 0; index < kBatchSize; ++index) {
-    buffers[index] = {datagrams[index].data(), kMaxDatagramBytes};
-    messages[index] = {{.msg_name = &sources[index].storage,
-                        .msg_namelen = sizeof(Address::storage),
-                        .msg_iov = &buffers[index],
-                        .msg_iovlen = 1}};
-  }
-  const int count = recvmmsg(socket.descriptor.get(), messages.data(), kBatchSize, 0, nullptr);
-  ++environment_.counters.read_calls;
-  const TimePoint now = read_monotonic_clock();
-  for (int index = 0; index < count; ++index) {
-    sources[index].length = messages[index].msg_hdr.msg_namelen;
-    environment_.counters.bytes_received += messages[index].msg_len;
-    handle_datagram({datagrams[index].data(), messages[index].msg_len}, sources[index], now);
-  }
-  return count == kBatchSize;
-}
-
-void DatagramLinks::handle_datagram(std::span<unsigned char> datagram, const Address& source, TimePoint now) {
+void DatagramLinks::handle_datagram(std::span<unsigned char> datagram, const DatagramAddress& source,
+                                    TimePoint now) {
   const auto link =
       std::ranges::find_if(links_, [id = DatagramOpener::read_connection_id(datagram)](const Link& entry) {
         return entry.opener.get_connection_id() == id;
@@ -260,8 +204,8 @@ void DatagramLinks::handle_datagram(std::span<unsigned char> datagram, const Add
   }
   ++environment_.counters.frames_received;
   if (!link->is_dialed && link->opener.get_highest_sequence() > old_sequence) {
-    are_notices_valid_ &= link->address.length != 0;
-    link->address = source;
+    are_notices_valid_ &= link->target.peer_address.length != 0;
+    link->target.peer_address = source;
   }
   const TimePoint due_time = content->due_time_us == 0 ? now : TimePoint(Duration(content->due_time_us));
   if (due_time <= now) {
@@ -278,21 +222,45 @@ void DatagramLinks::report_datagram(const Link& link, std::string payload, TimeP
   }
 }
 
-SocketAddress DatagramLinks::Address::widen() const {
-  SocketAddress address{.length = length};
-  std::memcpy(&address.storage, &storage, sizeof(storage));
-  return address;
+std::shared_ptr<LivenessPath> DatagramLinks::open_liveness_path(LinkId link, LivenessSessionId session) {
+  Link* entry = find_link(link);
+  if (entry == nullptr || entry->liveness_path) {
+    return nullptr;
+  }
+  const auto make_source = [&tls = entry->connection->get_tls()](bool is_acceptor) {
+    return make_derived_secret_source(
+        tls.export_datagram_secrets(is_acceptor, kFirstLivenessSequence / kDatagramsPerEpoch));
+  };
+  DatagramTarget target = entry->target;
+  target.socket = entry->socket->liveness_descriptor.get();
+  entry->liveness_path.reset(
+      new LivenessPath{.session = session,
+                       .is_dialed = entry->is_dialed,
+                       .is_local = entry->connection->is_local(),
+                       .target = target,
+                       .sealer = DatagramSealer(make_source(!entry->is_dialed), kFirstLivenessSequence),
+                       .opener = DatagramOpener(make_source(entry->is_dialed), kFirstLivenessSequence)});
+  return entry->liveness_path;
+}
+
+void DatagramLinks::update_liveness_path(LinkId link, TimePoint scheduled_cut_time, double loss_probability) {
+  if (const Link* entry = find_link(link); entry != nullptr && entry->liveness_path) {
+    entry->liveness_path->emulated_delay = entry->connection->get_emulated_delay();
+    entry->liveness_path->emulated_loss_probability = loss_probability;
+    entry->liveness_path->cut_time = entry->connection->is_passing() ? scheduled_cut_time : TimePoint::min();
+  }
 }
 
 DatagramRoute DatagramLinks::get_route(LinkId link) {
   const Link& entry = *find_link(link);
-  return {entry.is_dialed, find_own_address(entry.connection->get_socket()).value(), entry.address.widen()};
+  return {entry.is_dialed, entry.target.own_address.widen(), entry.target.peer_address.widen()};
 }
 
 void DatagramLinks::send_datagram(const DatagramRoute& route, std::string_view datagram) {
   const Socket& socket = route.is_dialed ? choose_dialer_socket(route.own_address) : sockets_.front();
-  sendto(socket.descriptor.get(), datagram.data(), datagram.size(), 0,
-         reinterpret_cast<const sockaddr*>(&route.peer_address.storage), route.peer_address.length);
+  pomona::send_datagram({socket.descriptor.get(), DatagramAddress::narrow(route.own_address),
+                         DatagramAddress::narrow(route.peer_address)},
+                        datagram);
 }
 
 void DatagramLinks::read_promptly_until(TimePoint time) {

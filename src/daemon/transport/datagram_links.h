@@ -5,13 +5,10 @@
 // reads it before a lease or evidence may expire.
 #pragma once
 
-#include <netinet/in.h>
-
 #include <list>
 
 #include "daemon/transport/connection.h"
-#include "daemon/transport/datagram_cipher.h"
-#include "daemon/transport/sockets.h"
+#include "daemon/transport/liveness_path.h"
 #include "daemon/transport/stall_announcer.h"
 
 namespace pomona {
@@ -51,6 +48,12 @@ class DatagramLinks {
   // Seals new notices if the last ones are sent or invalid.
   void update_stall_notices();
 
+  // Returns nullptr unless `link` has a connection without such a path. So its keys get only one counter.
+  std::shared_ptr<LivenessPath> open_liveness_path(LinkId link, LivenessSessionId session);
+  // Passes the emulation of `link` to its path, if it has one.
+  void update_liveness_path(LinkId link, TimePoint scheduled_cut_time, double loss_probability);
+  [[nodiscard]] int get_liveness_socket() const { return sockets_.front().liveness_descriptor.get(); }
+
   // These serve the datagrams of a restart. `link` has a connection.
   [[nodiscard]] DatagramRoute get_route(LinkId link);
   void send_datagram(const DatagramRoute& route, std::string_view datagram);
@@ -59,18 +62,11 @@ class DatagramLinks {
   [[nodiscard]] int get_socket() const { return sockets_.front().descriptor.get(); }
 
  private:
-  // An address of IPv4 or IPv6.
-  struct Address {
-    sockaddr_in6 storage{};
-    socklen_t length = 0;
-
-    [[nodiscard]] SocketAddress widen() const;
-  };
-
   struct Socket {
     Socket(DatagramLinks& owner, FileDescriptor socket);
 
     FileDescriptor descriptor;
+    FileDescriptor liveness_descriptor;
     Poller::Watch watch;
     std::string host;
   };
@@ -79,12 +75,13 @@ class DatagramLinks {
     LinkId id{};
     Connection* connection = nullptr;
     Socket* socket = nullptr;
-    Address address;  // The acceptor learns it from the dialer's datagrams.
+    DatagramTarget target;
     bool is_dialed = false;
     bool is_local = false;        // As of the last datagram.
     std::uint8_t notice_age = 0;  // The datagrams that were sealed after the stall notice.
     DatagramSealer sealer;
     DatagramOpener opener;
+    std::shared_ptr<LivenessPath> liveness_path;
   };
 
   // One that waits for the emulated delay.
@@ -94,19 +91,10 @@ class DatagramLinks {
     std::string payload;
   };
 
-  struct SealedDatagram {
-    int descriptor = -1;
-    Address address;
-    std::size_t size = 0;
-  };
-
   Link* find_link(LinkId id);
   Socket& choose_dialer_socket(const SocketAddress& own_address);
   void seal_datagram(Link& link, const DatagramContent& content);
-  void send_sealed_datagrams();
-  // Returns whether the socket may hold more.
-  bool read_batch(const Socket& socket);
-  void handle_datagram(std::span<unsigned char> datagram, const Address& source, TimePoint now);
+  void handle_datagram(std::span<unsigned char> datagram, const DatagramAddress& source, TimePoint now);
   void report_datagram(const Link& link, std::string payload, TimePoint arrival_time);
   void update_watch();
 
@@ -117,8 +105,7 @@ class DatagramLinks {
   std::vector<Link> links_;
   std::vector<HeldDatagram> outgoing_;  // To other machines.
   std::vector<HeldDatagram> incoming_;  // From this machine.
-  std::vector<SealedDatagram> sealed_;
-  std::string sealed_bytes_;
+  DatagramBatch batch_;
   bool are_notices_valid_ = false;
   std::optional<StallAnnouncer> announcer_;  // It uses `sockets_`, so it ends first.
 };

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <span>
+#include <thread>
 
 #include "core/model/invariant.h"
 #include "daemon/transport/clock.h"
@@ -30,13 +31,17 @@ void Poller::Watch::set_events(std::uint32_t events) {
   events_ = events;
 }
 
-Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)), due_time_(read_monotonic_clock()) {
   POMONA_CHECK(epoll_.is_open(), "epoll_create1: {}", format_system_error());
 }
 
 void Poller::wait_and_run_handlers(Duration timeout) {
   ready_events_.resize(std::max<std::size_t>(watch_count_, 1));
+  due_time_.store(read_monotonic_clock() + timeout, std::memory_order_relaxed);
   int ready_count = wait_for_events(timeout);
+  if (timeout > Duration::zero()) {
+    due_time_.store(read_monotonic_clock(), std::memory_order_relaxed);
+  }
   if (ready_count < 0) {
     // A stop has interrupted the wait. The caller relies on the input that has arrived during that stop.
     ready_count = wait_for_events(Duration::zero());
@@ -47,6 +52,11 @@ void Poller::wait_and_run_handlers(Duration timeout) {
       watch.handler_(event.events);
     }
   }
+}
+
+void Poller::sleep_until(TimePoint time) {
+  due_time_.store(time, std::memory_order_relaxed);
+  std::this_thread::sleep_for(time - read_monotonic_clock());
 }
 
 int Poller::wait_for_events(Duration timeout) {

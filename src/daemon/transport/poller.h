@@ -3,6 +3,7 @@
 
 #include <sys/epoll.h>
 
+#include <atomic>
 #include <functional>
 #include <vector>
 
@@ -44,11 +45,17 @@ class Poller {
   // after a stop or a suspension. The kernel may extend `timeout` by 0.1%, or by the thread's timer slack.
   void wait_and_run_handlers(Duration timeout);
 
+  // Blocks until `time`, whichever descriptors are ready.
+  void sleep_until(TimePoint time);
+  // When the calling thread of the above last returned from one of them, or is to. Any thread may call it.
+  [[nodiscard]] TimePoint get_due_time() const { return due_time_.load(std::memory_order_relaxed); }
+
  private:
   // Returns the number of entries that it has filled in `ready_events_`, or -1.
   int wait_for_events(Duration timeout);
 
   FileDescriptor epoll_;
+  std::atomic<TimePoint> due_time_;
   bool has_epoll_pwait2_ = true;
   std::size_t watch_count_ = 0;
   std::vector<epoll_event> ready_events_;

@@ -49,8 +49,7 @@ void StallAnnouncer::run_thread(const std::stop_token& stop) {
     }
     for (const StallNotice& notice : take_notices()) {
       std::this_thread::sleep_for(start_time + notice.emulated_delay - read_monotonic_clock());
-      sendto(notice.socket, notice.bytes.data(), notice.bytes.size(), 0,
-             reinterpret_cast<const sockaddr*>(&notice.address.storage), notice.address.length);
+      send_datagram(notice.target, notice.bytes);
     }
   }
 }

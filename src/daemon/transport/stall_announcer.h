@@ -11,13 +11,12 @@
 #include <vector>
 
 #include "core/model/units.h"
-#include "daemon/transport/sockets.h"
+#include "daemon/transport/datagram_socket.h"
 
 namespace pomona {
 
 struct StallNotice {
-  int socket = -1;
-  SocketAddress address;
+  DatagramTarget target;
   Duration emulated_delay{};
   std::string bytes;
 };

@@ -134,6 +134,7 @@ void Transport::apply_emulation_state(LinkId link, EmulationState state, TimePoi
     }
   }
   datagrams_.invalidate_stall_notices();
+  update_liveness_path(link);
   if (state != EmulationState::kUp) {
     restart_datagrams_.handle_cut(link);
   }
@@ -146,6 +147,20 @@ void Transport::apply_emulation_state(LinkId link, EmulationState state, TimePoi
     stream.signal_loss_time = was_up ? time : kNever;
     close_connections(id, "loss of signal");
     stream.signal_loss_time = kNever;
+  }
+}
+
+std::shared_ptr<LivenessPath> Transport::open_liveness_path(LinkId link, LivenessSessionId session) {
+  auto path =
+      find_announced_connection(link) == nullptr ? nullptr : datagrams_.open_liveness_path(link, session);
+  update_liveness_path(link);
+  return path;
+}
+
+void Transport::update_liveness_path(LinkId link) {
+  if (const auto stream = streams_.find(link); stream != streams_.end()) {
+    datagrams_.update_liveness_path(link, emulation_schedule_.find_cut_time(link),
+                                    stream->second.emulated_loss_probability);
   }
 }
 

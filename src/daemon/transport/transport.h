@@ -56,6 +56,7 @@ class Transport : private Connection::Listener {
   // flush_frames still drops what would have crossed the link since.
   void schedule_emulation_state(LinkId link, EmulationState state, TimePoint due_time) {
     emulation_schedule_.add_change(due_time, {link, state});
+    update_liveness_path(link);
   }
   [[nodiscard]] std::size_t get_scheduled_state_count() const {
     return emulation_schedule_.get_change_count();
@@ -72,6 +73,10 @@ class Transport : private Connection::Listener {
   void close_stream(const StreamId& stream);
   // Hands the queued frames to their links. The emulated delay counts from this call.
   void flush_frames();
+
+  // For an element of Output::liveness_sessions. Returns nullptr if its connection is gone.
+  [[nodiscard]] std::shared_ptr<LivenessPath> open_liveness_path(LinkId link, LivenessSessionId session);
+  [[nodiscard]] int get_liveness_socket() const { return datagrams_.get_liveness_socket(); }
 
   // In transport_restart.cc. The first two take the fields of Output.
   void prepare_restart_paths(std::span<const LinkId> links);
@@ -123,6 +128,7 @@ class Transport : private Connection::Listener {
                         const std::optional<Endpoint>& dial_address);
   void apply_due_emulation_states();
   void apply_emulation_state(LinkId link, EmulationState state, TimePoint time);
+  void update_liveness_path(LinkId link);
   void schedule_connection(Connection& connection) override;
   void run_connection_timers(TimePoint now);
   void report_key_proofs();

@@ -38,6 +38,8 @@ CheckedSimulator::CheckedSimulator(const Topology& topology, const std::vector<R
              output_hook_(router, output);
              trace_.write_frames(router, output);
            },
+       .on_liveness_datagram = [this](const std::string& router,
+                                      std::string& bytes) { liveness_hook_(router, bytes); },
        .on_handover = std::bind_front(&CheckedSimulator::handle_handover, this)});
   trace_.write_note(fmt::format(
       "wakeup {} us, slice {} us, sync {} us, management delay {} us, send buffer {} bytes, power loss {}",

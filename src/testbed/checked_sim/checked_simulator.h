@@ -59,6 +59,9 @@ class CheckedSimulator {
   void set_handover_listener(HandoverListener listener) { handover_listener_ = std::move(listener); }
   // `hook` may change a router's output before its host performs it.
   void set_output_hook(OutputHook hook) { output_hook_ = std::move(hook); }
+  // The same for each datagram of its liveness thread.
+  using LivenessHook = std::function<void(const std::string& router, std::string& bytes)>;
+  void set_liveness_hook(LivenessHook hook) { liveness_hook_ = std::move(hook); }
 
  private:
   void process_item(const verify::HistoryItem& item);
@@ -80,6 +83,7 @@ class CheckedSimulator {
   EventListener event_listener_;
   HandoverListener handover_listener_ = [](const std::string& /*router*/, Duration /*start_delay*/) {};
   OutputHook output_hook_ = [](const std::string& /*router*/, Output& /*output*/) {};
+  LivenessHook liveness_hook_ = [](const std::string& /*router*/, std::string& /*bytes*/) {};
   std::size_t collected_count_ = 0;  // Of the violations in `log_`.
   std::vector<Violation> violations_;
 

@@ -45,8 +45,6 @@ void Channel::send_frame(const SimulatedHost& host, std::string bytes) {
 }
 
 void Channel::send_datagram(const SimulatedHost& host, const std::string& bytes) {
-  POMONA_CHECK(bytes.size() <= kMaxLinkDatagramBytes, "router {} sent a datagram of {} bytes",
-               host.get_settings().name, bytes.size());
   const std::size_t end_index = get_end_index(host);
   const Connection& connection = ends_[end_index].connection;
   if (!connection) {
@@ -58,27 +56,59 @@ void Channel::send_datagram(const SimulatedHost& host, const std::string& bytes)
     direction.line.drop_segments_after(send_time);
     return;
   }
-  const TimePoint time =
-      enqueue_packet(direction, end_index, send_time, kDatagramHeaderBytes + std::ssize(bytes)) +
-      delays_.at(end_index);
-  Random& random = environment_.random;
-  const auto is_drawn = [&random](double probability) {
-    return probability > 0 && random.draw_chance(probability);
-  };
-  if (is_partitioned_ || loss_.draw_loss() || is_drawn(conditions_.datagram_loss)) {
-    return;
-  }
   const auto shared_bytes = std::make_shared<const std::string>(bytes);
-  for (int count = is_drawn(conditions_.datagram_duplication) ? 2 : 1; count > 0; --count) {
-    const Duration max_jitter = conditions_.datagram_jitter;
-    const TimePoint arrival =
-        time + (max_jitter > Duration{} ? random.draw_duration({}, max_jitter) : Duration{});
+  for (const TimePoint arrival : transmit_datagram(direction, end_index, send_time, bytes)) {
     direction.last_datagram_arrival = std::max(direction.last_datagram_arrival, arrival);
     environment_.scheduler.schedule_at(arrival, [this, connection, end_index, shared_bytes] {
       (*connection)[end_index].due_datagrams.push_back(shared_bytes);
       deliver_datagrams(connection, end_index);
     });
   }
+}
+
+void Channel::set_liveness_session(const SimulatedHost& host, LivenessSessionId session) {
+  if (const std::size_t end_index = get_end_index(host); ends_[end_index].connection) {
+    (*ends_[end_index].connection)[end_index].liveness_session = session;
+  }
+}
+
+// As in the daemon, a cut drops only those that leave after it.
+void Channel::send_liveness_datagram(const SimulatedHost& host, LivenessSessionId session,
+                                     const std::string& bytes) {
+  const std::size_t end_index = get_end_index(host);
+  const Connection& connection = ends_[end_index].connection;
+  if (!connection || (*connection)[end_index].liveness_session != session ||
+      !(*connection)[end_index].line.is_passing()) {
+    return;
+  }
+  const End& receiver = ends_[1 - end_index];
+  for (const TimePoint arrival :
+       transmit_datagram((*connection)[end_index], end_index, environment_.scheduler.get_time(), bytes)) {
+    if (receiver.connection == connection && receiver.emulation_state != EmulationState::kSignal) {
+      receiver.host->post_liveness_datagram((*connection)[1 - end_index].liveness_session, arrival, bytes);
+    }
+  }
+}
+
+std::vector<TimePoint> Channel::transmit_datagram(Direction& direction, std::size_t sender_index,
+                                                  TimePoint time, const std::string& bytes) {
+  POMONA_CHECK(bytes.size() <= kMaxLinkDatagramBytes, "router {} sent a datagram of {} bytes",
+               ends_[sender_index].host->get_settings().name, bytes.size());
+  time = enqueue_packet(direction, sender_index, time, kDatagramHeaderBytes + std::ssize(bytes)) +
+         delays_.at(sender_index);
+  Random& random = environment_.random;
+  const auto is_drawn = [&random](double probability) {
+    return probability > 0 && random.draw_chance(probability);
+  };
+  if (is_partitioned_ || loss_.draw_loss() || is_drawn(conditions_.datagram_loss)) {
+    return {};
+  }
+  std::vector<TimePoint> arrivals(is_drawn(conditions_.datagram_duplication) ? 2 : 1, time);
+  const Duration max_jitter = conditions_.datagram_jitter;
+  for (TimePoint& arrival : arrivals) {
+    arrival += max_jitter > Duration{} ? random.draw_duration({}, max_jitter) : Duration{};
+  }
+  return arrivals;
 }
 
 // The keys need no model, since a router ignores these datagrams unless it retains the adjacency.

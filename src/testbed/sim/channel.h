@@ -42,6 +42,9 @@ class Channel {
   // `host` is the end that acts: the initiator or the acceptor.
   void send_frame(const SimulatedHost& host, std::string bytes);
   void send_datagram(const SimulatedHost& host, const std::string& bytes);
+  // The session lasts as long as the current connection.
+  void set_liveness_session(const SimulatedHost& host, LivenessSessionId session);
+  void send_liveness_datagram(const SimulatedHost& host, LivenessSessionId session, const std::string& bytes);
   void prepare_restart_path(const SimulatedHost& host) { ends_[get_end_index(host)].has_restart_path = true; }
   void send_restart_datagram(const SimulatedHost& host, const std::string& bytes);
   void close_connection(const SimulatedHost& host);
@@ -71,6 +74,7 @@ class Channel {
   struct Direction {
     DelayLine line;
     std::uint64_t boot_id = 0;  // Of the sending process.
+    LivenessSessionId liveness_session{};
     std::size_t unread_bytes = 0;
     TimePoint serialized_until;  // When its last segment has been transmitted at the link's rate,
     TimePoint queued_until;      // and when it has left the queue.
@@ -106,6 +110,9 @@ class Channel {
   // Returns when a packet that is sent at `time` leaves the link's queue.
   TimePoint enqueue_packet(Direction& direction, std::size_t sender_index, TimePoint time,
                            std::int64_t byte_count);
+  // Returns the arrival time of each copy of a datagram that is sent at `time`.
+  std::vector<TimePoint> transmit_datagram(Direction& direction, std::size_t sender_index, TimePoint time,
+                                           const std::string& bytes);
   // Without `bytes`, the segment is the close.
   void send_segment(const Connection& connection, std::size_t sender_index, TimePoint time,
                     std::optional<std::string> bytes);

@@ -48,6 +48,8 @@ struct SimulatorObserver {
   std::function<void(const std::string& router, const RecordedEvent&)> on_event;
   // Runs before the host performs the output, so it may corrupt frames in transit.
   std::function<void(const std::string& router, Output&)> on_output;
+  // The same for a datagram of the liveness thread.
+  std::function<void(const std::string& router, std::string& bytes)> on_liveness_datagram;
   // A restart has ended the router's process. The next one runs its first slice after `start_delay`.
   std::function<void(const std::string& router, Duration start_delay)> on_handover;
 };

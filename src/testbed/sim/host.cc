@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/model/invariant.h"
+#include "testbed/sim/liveness_actor.h"
 
 namespace pomona {
 namespace {
@@ -66,6 +67,7 @@ void SimulatedHost::start_router(Duration start_delay) {
                                      Instant{now.monotonic + start_delay, now.wall + start_delay});
   busy_until_ = std::max(busy_until_, environment_.scheduler.get_time() + start_delay);
   boot_id_ = router_->get_boot_id();
+  start_liveness_thread();
   state_ = ProcessState::kRunning;
   counters_.clear();
   events_.clear();
@@ -74,8 +76,55 @@ void SimulatedHost::start_router(Duration start_delay) {
   schedule_slice(environment_.scheduler.get_time());
 }
 
+void SimulatedHost::start_liveness_thread() {
+  const auto get_loop_state = [this] {
+    const TimePoint time = stall_start_ == kNever ? kNever : stall_start_ + monotonic_clock_offset_;
+    return LoopState{.due_time = time, .hung_since = stall_ == LoopStall::kHung ? time : kNever};
+  };
+  const auto perform_thread_output = [this](LivenessOutput& output) {
+    for (auto& [session, bytes] : output.datagrams) {
+      if (environment_.observer.on_liveness_datagram) {
+        environment_.observer.on_liveness_datagram(settings_.name, bytes);
+      }
+      if (const auto entry = std::ranges::find_if(
+              liveness_sessions_, [id = session](const auto& other) { return other.second == id; });
+          entry != liveness_sessions_.end()) {
+        callbacks_.send_liveness_datagram(entry->first, session, bytes);
+      }
+    }
+    if (output.wakes_loop) {
+      post_input(kLivenessSource, [](Router& /*router*/) {});
+    }
+  };
+  liveness_ = std::make_shared<LivenessActor>(
+      environment_, router_->enable_liveness_thread(), monotonic_clock_offset_,
+      LivenessActor::Callbacks{get_loop_state, perform_thread_output});
+}
+
+void SimulatedHost::post_liveness_datagram(LivenessSessionId session, TimePoint arrival_time,
+                                           std::string bytes) {
+  liveness_->post_datagram(session, arrival_time, std::move(bytes));
+}
+
+void SimulatedHost::stall_loop(LoopStall stall, Duration duration) {
+  stall_ = stall;
+  stall_start_ = std::min(stall_start_, environment_.scheduler.get_time());
+  busy_until_ = std::max(busy_until_, environment_.scheduler.get_time() + duration);
+  schedule_slice(busy_until_);
+}
+
+void SimulatedHost::pause_process() {
+  state_ = ProcessState::kPaused;
+  if (liveness_) {
+    liveness_->set_paused(true);
+  }
+}
+
 void SimulatedHost::kill_process() {
   state_ = ProcessState::kDead;
+  liveness_.reset();
+  liveness_sessions_.clear();
+  stall_start_ = kNever;
   router_.reset();
   inputs_.clear();
   next_slice_time_ = kNever;
@@ -88,6 +137,7 @@ void SimulatedHost::kill_process() {
 
 void SimulatedHost::resume_process() {
   state_ = ProcessState::kRunning;
+  liveness_->set_paused(false);
   // A process that wakes up reads its sockets in no particular order.
   const std::uint64_t multiplier = environment_.random.draw_bits() | 1U;
   std::ranges::stable_sort(
@@ -169,11 +219,13 @@ void SimulatedHost::schedule_slice(TimePoint time) {
 
 void SimulatedHost::request_core() {
   const TimePoint now = environment_.scheduler.get_time();
-  if (machine_ == nullptr) {
-    run_slice();
-  } else if (now < busy_until_) {  // The slice was scheduled before the cost of the previous one was known.
+  if (now <
+      busy_until_) {  // The slice was scheduled before a stall, or the cost of the last slice, was known.
     schedule_slice(busy_until_);
+  } else if (machine_ == nullptr) {
+    run_slice();
   } else {
+    stall_start_ = std::min(stall_start_, now);
     is_waiting_for_core_ = true;
     machine_->submit_job([this, has_slept = now > busy_until_] {
       is_waiting_for_core_ = false;
@@ -203,6 +255,8 @@ Duration SimulatedHost::run_slice() {
   if (state_ != ProcessState::kRunning) {
     return {};
   }
+  stall_start_ = kNever;
+  stall_ = LoopStall::kWaitsForCore;
   const Instant now = read_clocks();
   const std::vector<PostedInput> inputs = take_inputs();
   const SimulatorOptions& options = environment_.options;
@@ -249,6 +303,12 @@ void SimulatedHost::perform_output(Output& output) {
     environment_.observer.on_output(settings_.name, output);
   }
   callbacks_.send_frames(output);
+  for (const auto& [link, session] : output.liveness_sessions) {
+    liveness_sessions_[link] = session;
+  }
+  if (output.wakes_liveness_thread) {
+    liveness_->wake_thread();
+  }
   for (StorageWrite& write : output.storage_writes) {
     disk_.submit_write(std::move(write));
   }

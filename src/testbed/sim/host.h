@@ -13,6 +13,11 @@
 
 namespace pomona {
 
+class LivenessActor;
+
+// Why a router's event loop does not run, while its liveness thread does.
+enum class LoopStall : std::uint8_t { kWaitsForCore, kHung };
+
 class SimulatedHost {
  public:
   using Input = std::function<void(Router&)>;
@@ -21,11 +26,13 @@ class SimulatedHost {
 
   static constexpr std::uint64_t kApiSource = 0;
   static constexpr std::uint64_t kDiskSource = 1;
+  static constexpr std::uint64_t kLivenessSource = 2;
 
   struct Callbacks {
     std::function<void(Output&)> send_frames;  // Also performs the closes.
-    std::function<void()> on_reconfigured;     // The router's links or replicas may have changed.
-    std::function<void()> on_handover;         // Another process has taken over, without the connections.
+    std::function<void(LinkId, LivenessSessionId, const std::string& bytes)> send_liveness_datagram;
+    std::function<void()> on_reconfigured;  // The router's links or replicas may have changed.
+    std::function<void()> on_handover;      // Another process has taken over, without the connections.
   };
 
   // `machine` is nullptr without a CPU model. Otherwise it must outlive the host.
@@ -33,12 +40,16 @@ class SimulatedHost {
 
   void start_process();
   void kill_process();
-  void pause_process() { state_ = ProcessState::kPaused; }
+  void pause_process();
   void resume_process();
+  void stall_loop(LoopStall stall, Duration duration);
   void jump_wall_clock(Duration amount) { wall_clock_offset_ += amount; }
 
   // Inputs with the same `source` keep their order. A dead host ignores the input.
   void post_input(std::uint64_t source, Input input, Preview preview = {});
+
+  // `arrival_time` is a virtual time. Requires a process.
+  void post_liveness_datagram(LivenessSessionId session, TimePoint arrival_time, std::string bytes);
 
   // Inside a slice: charge the CPU model for one frame. A sent frame leaves at the returned time.
   void charge_received_frame(std::size_t byte_count);
@@ -84,6 +95,7 @@ class SimulatedHost {
 
   void schedule_slice(TimePoint time);
   void start_router(Duration start_delay);
+  void start_liveness_thread();
   void hand_over();
   void request_core();
   // Leaves the calls beyond kMaxCommandsPerSlice for the next slice.
@@ -106,6 +118,8 @@ class SimulatedHost {
 
   ProcessState state_ = ProcessState::kDead;
   std::unique_ptr<Router> router_;
+  std::shared_ptr<LivenessActor> liveness_;  // It uses `router_`.
+  std::map<LinkId, LivenessSessionId> liveness_sessions_;
   std::uint64_t boot_id_ = 0;
 
   std::vector<PostedInput> inputs_;
@@ -113,6 +127,8 @@ class SimulatedHost {
   TimePoint busy_until_{};
   TimePoint batching_end_;
   bool is_waiting_for_core_ = false;
+  TimePoint stall_start_ = kNever;  // Until the next slice. A wait for a core counts too.
+  LoopStall stall_ = LoopStall::kWaitsForCore;
   CpuModel::Cost slice_cost_{};  // So far, of the running slice.
   Duration cpu_time_{};
   Counters counters_;

@@ -20,6 +20,10 @@ Simulator::Simulator(Topology topology, std::vector<RouterSettings> settings, co
         std::move(settings[index]),
         SimulatedHost::Callbacks{
             .send_frames = [this, index](Output& output) { send_frames(*nodes_[index].host, output); },
+            .send_liveness_datagram =
+                [this, index](LinkId link, LivenessSessionId session, const std::string& bytes) {
+                  links_.at(link)->send_liveness_datagram(*nodes_[index].host, session, bytes);
+                },
             .on_reconfigured = [this, index] { configure_channels(index); },
             .on_handover =
                 [this, index] {
@@ -232,6 +236,9 @@ void Simulator::send_frames(const SimulatedHost& host, Output& output) {
   }
   for (const LinkFrame& datagram : output.link_datagrams) {
     links_.at(datagram.link)->send_datagram(host, datagram.bytes);
+  }
+  for (const auto& [link, session] : output.liveness_sessions) {
+    links_.at(link)->set_liveness_session(host, session);
   }
   for (const LinkId link : output.restarting_links) {
     links_.at(link)->prepare_restart_path(host);

@@ -38,6 +38,10 @@ class Simulator final : public Testbed {
 
   // Faults that a lab of real processes cannot inject.
   void jump_wall_clock(const std::string& router, Duration amount);
+  // Requires a running router.
+  void stall_loop(const std::string& router, LoopStall stall, Duration duration) {
+    get_host(router).stall_loop(stall, duration);
+  }
   void set_link_conditions(const std::string& link, const LinkConditions& conditions);
   void set_disk_health(const std::string& router, DiskHealth health);
   // Separates `side` from the other routers on the management network. An empty set heals the partition.

@@ -26,8 +26,11 @@ class Keepalives : public Scenario {
       traffic.frame_count += output.link_frames.size();
       traffic.datagram_count += output.link_datagrams.size();
     });
+    get_network().set_liveness_hook(
+        [&traffic](const std::string& /*router*/, std::string& /*bytes*/) { ++traffic.datagram_count; });
     run_for(duration);
     remove_output_hook();
+    get_network().set_liveness_hook([](const std::string& /*router*/, std::string& /*bytes*/) {});
     return traffic;
   }
 

@@ -1,6 +1,7 @@
 // Promise P3 without any failure report: a head-end relies on the age of its evidence.
 #include "core/model/evidence_limits.h"
 #include "core/wire/frame.pb.h"
+#include "core/wire/liveness.pb.h"
 #include "scenario.h"
 
 namespace pomona {
@@ -45,6 +46,16 @@ class EvidenceTest : public Scenario {
 
   void edit_frames_of(const std::string& router, const std::function<void(wire::Frame&)>& edit) {
     allow_violations("lost its path by unconfirmed");
+    get_network().set_liveness_hook([router, edit](const std::string& sender, std::string& bytes) {
+      if (wire::LivenessDatagram datagram; sender == router && datagram.ParseFromString(bytes)) {
+        wire::Frame frame;
+        frame.mutable_lsp_ages()->Swap(datagram.mutable_ages());
+        edit(frame);
+        frame.mutable_lsp_ages()->Swap(datagram.mutable_ages());
+        datagram.mutable_tags()->Truncate(datagram.ages_size());
+        bytes = datagram.SerializeAsString();
+      }
+    });
     get_network().set_output_hook([router, edit](const std::string& sender, Output& output) {
       for (std::vector<LinkFrame>* frames : {&output.link_frames, &output.link_datagrams}) {
         for (LinkFrame& link_frame : *frames) {

@@ -1,0 +1,1 @@
+pomona_add_module(liveness DEPENDS model wire adjacency absl::btree)

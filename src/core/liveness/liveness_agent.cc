@@ -1,0 +1,205 @@
+#include "core/liveness/liveness_agent.h"
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+using std::chrono::milliseconds;
+
+// These two bound the rate of keepalives. Without the second, overdue evidence makes the threads of a
+// saturated machine take its cores, which keeps the evidence overdue. See journal/liveness-thread.md.
+constexpr Duration kMinPassInterval = kMinHopAllowance - 2 * kAgeMargin;
+constexpr Duration kSaturatedPassInterval = milliseconds(40);
+// A loop that is this late shows a saturated machine, which then counts as such for kSaturationMemoryTime.
+constexpr Duration kSaturatedLoopLag = milliseconds(20);
+constexpr Duration kSaturationMemoryTime = std::chrono::seconds(1);
+
+}  // namespace
+
+void LivenessAgent::handle_datagram(LivenessSessionId session, std::string_view bytes,
+                                    TimePoint arrival_time) {
+  if (find_peer(session) == nullptr) {
+    apply_commands();
+  }
+  if (LivenessPeer* peer = find_peer(session);
+      peer != nullptr && scratch_.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    peer->handle_datagram(scratch_, arrival_time);
+  }
+}
+
+TimePoint LivenessAgent::update_deadline() {
+  // A wake-up before `earliest_pass_time_` would gain nothing.
+  channel_.set_wakeup_time(due_time_ <= earliest_pass_time_ ? TimePoint::min() : due_time_);
+  apply_commands();
+  return std::max(due_time_, earliest_pass_time_);
+}
+
+void LivenessAgent::apply_commands() {
+  while (const liveness_command::Variant* command = channel_.pop_command()) {
+    std::visit([this](const auto& content) { apply_command(content); }, *command);
+  }
+}
+
+void LivenessAgent::apply_command(const liveness_command::OpenSession& command) {
+  peer_ids_.push_back(command.session->id);
+  peers_.emplace_back(*command.session);
+  tick_time_ = std::min(tick_time_, command.session->start_time);
+  due_time_ = std::min(due_time_, tick_time_);
+}
+
+void LivenessAgent::apply_command(const liveness_command::CloseSession& command) {
+  const std::ptrdiff_t index = find_peer(command.id) - peers_.data();
+  LivenessSession& session = peers_[index].get_session();
+  peers_.erase(peers_.begin() + index);
+  peer_ids_.erase(peer_ids_.begin() + index);
+  session.evidence.clear_evidence();
+  session.is_released = true;
+}
+
+void LivenessAgent::apply_command(const Listing& listing) {
+  Listing& entry = listings_[listing.label];
+  const bool is_update = entry.in_session == listing.in_session && entry.tag == listing.tag;
+  if (LivenessPeer* peer = find_peer(entry.in_session)) {
+    peer->count_listing(/*is_added=*/false);
+  }
+  if (LivenessPeer* peer = find_peer(listing.in_session)) {
+    peer->count_listing(/*is_added=*/true);
+  }
+  const TimePoint listed_evidence = std::exchange(entry, listing).listed_evidence;
+  if (is_update && listing.in_session != LivenessSessionId{}) {
+    entry.listed_evidence = std::max(entry.listed_evidence, listed_evidence);
+  }
+  due_time_ = std::min(due_time_, entry.get_due_time());
+}
+
+void LivenessAgent::apply_command(const liveness_command::RemoveListing& command) {
+  if (const auto entry = listings_.find(command.label); entry != listings_.end()) {
+    if (LivenessPeer* peer = find_peer(entry->second.in_session)) {
+      peer->count_listing(/*is_added=*/false);
+    }
+    listings_.erase(entry);
+  }
+}
+
+LivenessPeer* LivenessAgent::find_peer(LivenessSessionId id) {
+  const auto match = std::ranges::lower_bound(peer_ids_, id);
+  return match == peer_ids_.end() || *match != id ? nullptr : &peers_[match - peer_ids_.begin()];
+}
+
+LivenessPeer* LivenessAgent::find_upstream_peer(const Listing& listing) {
+  LivenessPeer* peer = find_peer(listing.in_session);
+  return peer != nullptr && peer->can_list_ages() ? peer : nullptr;
+}
+
+void LivenessAgent::update_evidence(Listing& listing) {
+  if (const LivenessPeer* peer = find_peer(listing.source.session)) {
+    listing.confirmed_at = std::max(listing.confirmed_at, peer->get_session().evidence.find_evidence(
+                                                              listing.source.label, listing.source.tag));
+  }
+}
+
+LivenessOutput LivenessAgent::run_pass(TimePoint now, const LoopState& loop) {
+  // After the reads. No evidence is then newer than the listing for which it is sent.
+  apply_commands();
+  if (loop.due_time < now - kSaturatedLoopLag) {
+    saturated_until_ = now + kSaturationMemoryTime;
+  }
+  earliest_pass_time_ = now + (now < saturated_until_ ? kSaturatedPassInterval : kMinPassInterval);
+
+  LivenessOutput output;
+  const bool is_tick = take_tick(now) && loop.hung_since > now - kMaxHangTime;
+  due_time_ = tick_time_;
+  for (LivenessPeer& peer : peers_) {
+    output.wakes_loop |= peer.update_state(now);
+    due_time_ = std::min(due_time_, peer.get_lease_deadline());
+    if (is_tick) {
+      peer.begin_keepalive(now);
+    }
+  }
+  for (auto& [label, listing] : listings_) {
+    if (listing.get_due_time() <= now + kEarlyTickInterval) {
+      check_listing(listing, now, loop.hung_since, output);
+    }
+  }
+  for (auto& [label, listing] : listings_) {
+    if (LivenessPeer* peer = find_peer(listing.in_session); peer != nullptr && peer->is_listing()) {
+      update_evidence(listing);
+      const TimePoint evidence = std::min({listing.confirmed_at, peer->get_arrival_time(), loop.hung_since});
+      peer->add_age(listing, evidence);
+      listing.listed_evidence = std::max(listing.listed_evidence, evidence);
+    } else if (is_tick && find_upstream_peer(listing) == nullptr) {
+      update_evidence(listing);
+      watch_listing(listing, now, output);
+    }
+    schedule_listing(listing, now);
+  }
+  for (LivenessPeer& peer : peers_) {
+    peer.finish_keepalive(now, scratch_, output.datagrams);
+  }
+  output.wakes_loop = output.wakes_loop && channel_.post_notification();
+  return output;
+}
+
+bool LivenessAgent::take_tick(TimePoint now) {
+  // A tick that is due soon shares this wake-up.
+  if (now + kEarlyTickInterval < tick_time_) {
+    return false;
+  }
+  tick_time_ = kNever;
+  for (const LivenessPeer& peer : peers_) {
+    tick_time_ = std::min(tick_time_, now + peer.get_session().keepalive_interval.load());
+  }
+  return true;
+}
+
+void LivenessAgent::check_listing(Listing& listing, TimePoint now, TimePoint max_evidence,
+                                  LivenessOutput& output) {
+  update_evidence(listing);
+  if (LivenessPeer* upstream = find_upstream_peer(listing)) {
+    if (!upstream->is_listing() && max_evidence > now - kMaxHangTime &&
+        std::min({listing.confirmed_at, upstream->get_arrival_time(), max_evidence}) >
+            listing.listed_evidence + kAgeRoundingError) {
+      upstream->begin_keepalive(now);
+    }
+  } else {
+    watch_listing(listing, now, output);
+  }
+  if (listing.confirmed_at > now - listing.limit.age) {
+    return;
+  }
+  output.is_loop_urgent |= listing.is_head_end && listing.confirmed_at <= now - kTargetEvidenceAge &&
+                           listing.confirmed_at > now - kFailureReportDeadline;
+  if (LivenessPeer* downstream = find_peer(listing.source.session);
+      downstream != nullptr && listing.confirmed_at > now - kMaxEvidenceAge) {
+    output.wakes_loop |= downstream->take_late_evidence(listing.confirmed_at + listing.limit.age, now);
+  }
+}
+
+// The loop reads this evidence by itself, unless it has found it too old.
+void LivenessAgent::watch_listing(Listing& listing, TimePoint now, LivenessOutput& output) {
+  if (const TimePoint evidence = std::min(listing.confirmed_at, now); evidence > listing.listed_evidence) {
+    output.wakes_loop |= listing.is_head_end && listing.listed_evidence <= now - kTargetEvidenceAge;
+    listing.listed_evidence = evidence;
+  }
+}
+
+// Arrivals need not wake the thread, so it polls for evidence that is overdue.
+void LivenessAgent::schedule_listing(const Listing& listing, TimePoint now) {
+  TimePoint time = listing.get_due_time();
+  if (time - kMinAgeRetryInterval > due_time_) {
+    return;
+  }
+  if (find_upstream_peer(listing) == nullptr) {
+    time -= kMinAgeRetryInterval;  // The loop reads it at that time.
+  }
+  if (listing.listed_evidence <= now - kMaxEvidenceAge) {
+    // It has expired at the head-end, so only its return there is urgent.
+    time = listing.is_head_end ? now + kEarlyTickInterval : kNever;
+  } else if (time <= now) {
+    time = now + std::min(listing.limit.hop_allowance - 2 * kAgeMargin, kMinAgeRetryInterval);
+  }
+  due_time_ = std::min(due_time_, time);
+}
+
+}  // namespace pomona

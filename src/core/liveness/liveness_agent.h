@@ -1,0 +1,72 @@
+// The work of a router's liveness thread: it keeps leases and passes evidence upstream, however late the
+// event loop runs. Like the router, it does no I/O and reads no clock. See docs/protocol/liveness.md.
+//
+// A host repeats these steps:
+//   1. handle_datagram for each datagram that has arrived;
+//   2. run_pass, if update_deadline is due;
+//   3. a sleep until update_deadline, or until the router's Output::wakes_liveness_thread.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "core/liveness/liveness_peer.h"
+
+namespace pomona {
+
+// What the host has observed of the event loop.
+struct LoopState {
+  TimePoint due_time = kNever;  // When it last made progress, or when its sleep was to end.
+  // Since then it is blocked or spins. One that only waits for a core is not hung.
+  TimePoint hung_since = kNever;
+};
+
+struct LivenessOutput {
+  std::vector<LivenessDatagram> datagrams;
+  bool wakes_loop = false;  // The host then runs a slice of the router.
+  // The evidence of a tunnel is about to expire, so the loop must report that however busy the machine is.
+  bool is_loop_urgent = false;
+};
+
+class LivenessAgent {
+ public:
+  // A hung loop gets no further keepalives after this time, so its adjacencies end.
+  static constexpr Duration kMaxHangTime = std::chrono::seconds(3);
+
+  explicit LivenessAgent(LivenessChannel& channel) : channel_(channel) {}
+
+  // `arrival_time` must not precede the sending of the datagram.
+  void handle_datagram(LivenessSessionId session, std::string_view bytes, TimePoint arrival_time);
+  // Takes the loop's commands, and returns when the next pass is due.
+  TimePoint update_deadline();
+  // `now` follows all arrival times.
+  [[nodiscard]] LivenessOutput run_pass(TimePoint now, const LoopState& loop);
+
+ private:
+  void apply_commands();
+  void apply_command(const liveness_command::OpenSession& command);
+  void apply_command(const liveness_command::CloseSession& command);
+  void apply_command(const Listing& listing);
+  void apply_command(const liveness_command::RemoveListing& command);
+  [[nodiscard]] LivenessPeer* find_peer(LivenessSessionId id);
+  // Returns the peer to which this thread lists `listing`, or nullptr.
+  [[nodiscard]] LivenessPeer* find_upstream_peer(const Listing& listing);
+  void update_evidence(Listing& listing);
+  // Begins the keepalives that are due before their tick, and reports late and returning evidence.
+  void check_listing(Listing& listing, TimePoint now, TimePoint max_evidence, LivenessOutput& output);
+  static void watch_listing(Listing& listing, TimePoint now, LivenessOutput& output);
+  void schedule_listing(const Listing& listing, TimePoint now);
+  // Returns whether a keepalive is due on every link.
+  bool take_tick(TimePoint now);
+
+  LivenessChannel& channel_;
+  std::vector<LivenessSessionId> peer_ids_;  // In ascending order, like `peers_`.
+  std::vector<LivenessPeer> peers_;
+  absl::btree_map<Label, Listing> listings_;
+  wire::LivenessDatagram scratch_;
+  TimePoint tick_time_ = kNever;
+  TimePoint due_time_ = kNever;
+  TimePoint earliest_pass_time_;
+  TimePoint saturated_until_ = TimePoint::min();
+};
+
+}  // namespace pomona

@@ -1,0 +1,79 @@
+#include "core/router/liveness_sessions.h"
+
+namespace pomona {
+
+LivenessChannel& LivenessSessions::enable_thread() {
+  has_thread_ = true;
+  evidence_.set_liveness_channel(channel_);
+  return channel_;
+}
+
+void LivenessSessions::update_link(LinkId link) {
+  Adjacency& adjacency = *adjacencies_.find_adjacency(link);
+  if (!has_thread_ || adjacency.get_protocol_version() < wire::PROTOCOL_VERSION_0_4) {
+    return;
+  }
+  if (adjacency.get_liveness_session() == LivenessSessionId{}) {
+    open_session(adjacency);
+  }
+  exchange_state(adjacency, *sessions_.at(link));
+}
+
+void LivenessSessions::open_session(Adjacency& adjacency) {
+  const LinkId link = adjacency.get_link();
+  const Timers timers = get_lease_timers(adjacency.get_negotiated_timers());
+  LivenessSession& session =
+      channel_.open_session(context_.now.monotonic, timers.keepalive_interval, timers.hold_time);
+  adjacency.set_liveness_session(session.id);
+  evidence_.set_session(link, session.id);
+  if (const LivenessSession* old_session = std::exchange(sessions_[link], &session)) {
+    channel_.close_session(old_session->id);
+  }
+  context_.output.liveness_sessions.emplace_back(link, session.id);
+}
+
+void LivenessSessions::exchange_state(Adjacency& adjacency, LivenessSession& session) {
+  const Timers timers = get_lease_timers(adjacency.get_negotiated_timers());
+  session.keepalive_interval.store(timers.keepalive_interval, std::memory_order_relaxed);
+  session.hold_time.store(timers.hold_time, std::memory_order_relaxed);
+  const LinkRate unproven_rate = context_.overload.is_batching() ? LinkRate::kUnknown : LinkRate::kSlow;
+  session.link_rate.store(adjacency.is_link_fast() ? LinkRate::kFast : unproven_rate,
+                          std::memory_order_relaxed);
+  // The thread writes the flags last.
+  const ThreadLease lease{
+      .is_held = session.holds_lease,
+      .is_relayed = session.relays_ages && !adjacency.needs_own_ages(context_.now.monotonic),
+      .round_trip = session.round_trip,
+      .expiry = session.expiry,
+      .echo_time = session.echo_time,
+      .arrival_time = session.arrival_time};
+  adjacencies_.set_thread_lease(adjacency, lease);
+  evidence_.set_relayed(adjacency.get_link(), lease.is_relayed);
+}
+
+void LivenessSessions::update_links() {
+  absl::erase_if(sessions_, [this](const auto& entry) {
+    const auto [link, session] = entry;
+    Adjacency* adjacency = adjacencies_.find_adjacency(link);
+    if (adjacency != nullptr && adjacency->get_liveness_session() == session->id) {
+      exchange_state(*adjacency, *session);
+      return false;
+    }
+    evidence_.set_session(link, {});
+    channel_.close_session(session->id);
+    return true;
+  });
+}
+
+void LivenessSessions::apply_notification() {
+  if (channel_.take_notification()) {
+    update_links();
+    evidence_.handle_thread_notification();
+  }
+}
+
+std::size_t LivenessSessions::count_relayed_links() const {
+  return std::ranges::count_if(sessions_, [](const auto& entry) { return entry.second->relays_ages.load(); });
+}
+
+}  // namespace pomona

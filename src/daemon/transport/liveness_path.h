@@ -1,0 +1,30 @@
+// The keys, addresses and emulation with which the liveness thread serves one session. The event loop creates
+// and frees it.
+#pragma once
+
+#include <atomic>
+
+#include "daemon/transport/datagram_socket.h"
+
+namespace pomona {
+
+struct LivenessPath {
+  const LivenessSessionId session{};
+  const bool is_dialed = false;
+  const bool is_local = false;  // See Connection.
+
+  // Only the thread uses these.
+  DatagramTarget target;
+  DatagramSealer sealer;
+  DatagramOpener opener;
+
+  // The loop writes these.
+  std::atomic<Duration> emulated_delay;
+  std::atomic<double> emulated_loss_probability = 0;
+  std::atomic<TimePoint> cut_time = kNever;  // It may be announced in advance. No datagram arrives after it.
+  std::atomic<bool> is_closed = false;
+
+  std::atomic<bool> is_released = false;  // The thread has seen `is_closed`.
+};
+
+}  // namespace pomona

@@ -1,0 +1,34 @@
+// Tells the liveness thread whether an overdue event loop only waits for a core, or is hung.
+#pragma once
+
+#include <ctime>
+
+#include "core/liveness/liveness_agent.h"
+#include "daemon/transport/poller.h"
+
+namespace pomona {
+
+class LoopMonitor {
+ public:
+  // A loop that uses this much CPU time without polling spins.
+  static constexpr Duration kMaxSliceCpuTime = std::chrono::milliseconds(100);
+
+  // The calling thread is the one that runs `poller`.
+  explicit LoopMonitor(const Poller& poller);
+
+  // For one other thread.
+  LoopState sample_state(TimePoint now);
+
+ private:
+  [[nodiscard]] bool is_loop_runnable() const;
+
+  const Poller& poller_;
+  FileDescriptor stat_file_;
+  clockid_t cpu_clock_{};
+  TimePoint due_time_;         // At the last sample.
+  TimePoint healthy_time_;     // Of the last sample that found the loop not hung.
+  Duration last_cpu_time_{};   // At the last sample.
+  Duration start_cpu_time_{};  // At the last sample before `due_time_` was set.
+};
+
+}  // namespace pomona

@@ -1,0 +1,47 @@
+// The liveness thread of one router process in virtual time. It has a core whenever it needs one, and stops
+// only with its process. As on links within one machine, no datagram wakes it.
+#pragma once
+
+#include <map>
+
+#include "core/liveness/liveness_agent.h"
+#include "testbed/sim/environment.h"
+
+namespace pomona {
+
+class LivenessActor : public std::enable_shared_from_this<LivenessActor> {
+ public:
+  struct Callbacks {
+    std::function<LoopState()> get_loop_state;
+    std::function<void(LivenessOutput&)> perform_output;
+  };
+
+  // The router's clock is `clock_offset` ahead of the virtual time.
+  LivenessActor(Environment& environment, LivenessChannel& channel, Duration clock_offset,
+                Callbacks callbacks)
+      : environment_(environment),
+        agent_(channel),
+        clock_offset_(clock_offset),
+        callbacks_(std::move(callbacks)) {}
+
+  // `arrival_time` is a virtual time, and not in the past.
+  void post_datagram(LivenessSessionId session, TimePoint arrival_time, std::string bytes) {
+    datagrams_.emplace(arrival_time, LivenessDatagram{session, std::move(bytes)});
+  }
+  void wake_thread() { schedule_step(environment_.scheduler.get_time()); }
+  void set_paused(bool is_paused);
+
+ private:
+  void schedule_step(TimePoint time);
+  void run_step();
+
+  Environment& environment_;
+  LivenessAgent agent_;
+  Duration clock_offset_;
+  Callbacks callbacks_;
+  std::multimap<TimePoint, LivenessDatagram> datagrams_;
+  TimePoint next_step_time_ = kNever;
+  bool is_paused_ = false;
+};
+
+}  // namespace pomona
