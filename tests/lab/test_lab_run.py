@@ -139,6 +139,18 @@ def test_interrupted_run_leaves_no_process(create_lab, signal_number):
     assert lab.list_process_ids() == []
 
 
+def test_interrupt_ends_a_run_that_waits_for_an_unresponsive_router(create_lab):
+    lab = create_lab()
+    with start_run(lab, CUT_AND_REPAIR) as process:
+        assert any("auditing" in line for line in process.stderr)
+        os.kill(lab.get_router("r3")["pid"], signal.SIGSTOP)
+        time.sleep(5)  # Longer than the audit's only wait that is no query.
+        process.send_signal(signal.SIGINT)
+        stderr = process.communicate(timeout=8)[1]  # The query has a timeout of 15 s.
+    assert "interrupted" in stderr
+    assert lab.list_process_ids() == []
+
+
 def test_router_that_exits_by_itself_is_a_violation_with_its_log(create_lab):
     lab = create_lab()
     with start_run(lab, CUT_AND_REPAIR) as process:

@@ -63,6 +63,12 @@ Report measure_workload(const Lab& lab, const Workload& workload, const RunOptio
   for (const WorkloadEvent& event : workload.events) {
     testbed.prepare_action(event.action);
   }
+  const auto check_interrupt = [] {
+    if (is_interrupted()) {
+      throw CliError(ExitStatus::kFailed, "interrupted");
+    }
+  };
+  testbed.set_interrupt_check(check_interrupt);
   testbed.open_connections();
   const auto take_host_faults = [&] {
     std::vector<ExternalFault> faults = monitor.take_faults();
@@ -77,9 +83,7 @@ Report measure_workload(const Lab& lab, const Workload& workload, const RunOptio
                               .take_external_faults = take_host_faults,
                               .other_client_prefix = options.other_client_prefix,
                               .router_hosts = list_router_hosts(lab.plan)});
-  if (is_interrupted()) {
-    throw CliError(ExitStatus::kFailed, "interrupted");
-  }
+  check_interrupt();
   testbed.finish_actions();
   const std::vector<std::string> exits = testbed.list_unexpected_exits();
   if (!report) {

@@ -62,10 +62,15 @@ class Driver {
     audit_final_state();
     report_progress("The routers are no longer needed; running the planners");
     fill_report();
+    if (is_interrupted()) {
+      return tl::unexpected<std::string>("the run was interrupted");
+    }
     return std::move(report_);
   }
 
  private:
+  [[nodiscard]] bool is_interrupted() const { return options_.is_interrupted && options_.is_interrupted(); }
+
   void report_progress(std::string_view line) const {
     if (options_.report_progress) {
       options_.report_progress(line);
@@ -238,7 +243,9 @@ class Driver {
     const std::vector<CutRecord>& records = replay.get_cuts().get_records();
     report_.cuts.resize(records.size());
     verify::run_in_parallel(records.size(), report_.routers, [&](std::size_t index) {
-      report_.cuts[index] = make_cut_report(records[index], sampler);
+      if (!is_interrupted()) {
+        report_.cuts[index] = make_cut_report(records[index], sampler);
+      }
     });
     report_.congestion = replay.get_congestion().evaluate_episodes();
     report_.drains = replay.get_drains().get_reports();
@@ -276,11 +283,7 @@ class Driver {
 
 tl::expected<Report, std::string> run_workload(Testbed& testbed, const Workload& workload,
                                                const DriverOptions& options) {
-  try {
-    return Driver(testbed, workload, options).run_workload();
-  } catch (const RunInterrupted&) {
-    return tl::unexpected<std::string>("the run was interrupted");
-  }
+  return Driver(testbed, workload, options).run_workload();
 }
 
 }  // namespace pomona

@@ -152,9 +152,6 @@ void Observer::report_status(std::string_view text) {
 }
 
 UnixTime Observer::run_background_work() {
-  if (options_.is_interrupted && options_.is_interrupted()) {
-    throw RunInterrupted();
-  }
   record_external_faults();
   const UnixTime now = testbed_.get_time();
   const bool is_silent = !properties_.is_simulated && origin_ &&

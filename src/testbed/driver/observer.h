@@ -9,9 +9,6 @@
 
 namespace pomona {
 
-// Thrown out of Observer::run_until once DriverOptions::is_interrupted holds.
-struct RunInterrupted : std::exception {};
-
 bool stops_process(const WorkloadAction& action);
 
 class Observer {

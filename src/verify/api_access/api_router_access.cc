@@ -63,6 +63,7 @@ bool ApiRouterAccess::run_until(UnixTime deadline, const std::function<bool()>& 
     }
   }
   while (!is_done()) {
+    check_interrupt_();
     const Duration remaining = deadline - get_time();
     if (remaining <= Duration::zero()) {
       return false;

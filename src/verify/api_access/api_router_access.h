@@ -27,6 +27,9 @@ class ApiRouterAccess : public virtual RouterAccess {
   explicit ApiRouterAccess(ApiSession session);
   ~ApiRouterAccess() override;
 
+  // run_until calls `check` at least every 100 ms. If it throws, the event loop must not run again.
+  void set_interrupt_check(std::function<void()> check) { check_interrupt_ = std::move(check); }
+
   [[nodiscard]] UnixTime get_time() const override;
   bool run_until(UnixTime deadline, const std::function<bool()>& is_done) override;
   void fetch_status(const std::string& router, QueryHandler<StatusView> handler) override;
@@ -46,6 +49,7 @@ class ApiRouterAccess : public virtual RouterAccess {
 
   ApiSession session_;
   std::unique_ptr<boost::asio::thread_pool> decoders_;
+  std::function<void()> check_interrupt_ = [] {};
 };
 
 }  // namespace pomona
