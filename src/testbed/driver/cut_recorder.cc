@@ -57,7 +57,8 @@ CutRecorder::CutRecorder(const verify::HistoryChecker& checker, const Timers& ti
     : checker_(checker),
       graph_(checker.get_mirror().get_graph()),
       timers_(timers),
-      faults_(graph_.get_topology()) {}
+      faults_(graph_.get_topology()),
+      dampers_(graph_.get_direction_count()) {}
 
 void CutRecorder::process_item(UnixTime time, const verify::HistoryItem& item) {
   close_cuts(time);
@@ -65,6 +66,9 @@ void CutRecorder::process_item(UnixTime time, const verify::HistoryItem& item) {
   if (const auto* actions = std::get_if<verify::InjectedActions>(&item)) {
     handle_actions(time, *actions);
     return;
+  }
+  if (const auto* entry = std::get_if<verify::RouterEvent>(&item)) {
+    record_adjacency_loss(time, *entry);
   }
   for (OpenCut& cut : open_cuts_) {
     if (const auto* entry = std::get_if<verify::RouterEvent>(&item)) {
@@ -75,6 +79,21 @@ void CutRecorder::process_item(UnixTime time, const verify::HistoryItem& item) {
       handle_snapshot(cut, *snapshot);
     }
   }
+}
+
+void CutRecorder::record_adjacency_loss(UnixTime time, const verify::RouterEvent& entry) {
+  if (const auto* event = std::get_if<AdjacencyEvent>(&entry.event); event != nullptr && !event->is_up) {
+    if (const auto direction = graph_.find_direction(entry.router, event->link)) {
+      dampers_[*direction].record_loss(TimePoint(time.time_since_epoch()));
+    }
+  }
+}
+
+// Returns whether the link was unstable at any time since the last change of the topology.
+bool CutRecorder::is_unstable(DirectionIndex direction) const {
+  return std::max(dampers_[direction].get_stable_time(),
+                  dampers_[verify::get_reverse_direction(direction)].get_stable_time()) >
+         TimePoint(last_topology_change_.time_since_epoch());
 }
 
 void CutRecorder::handle_actions(UnixTime time, const verify::InjectedActions& entry) {
@@ -207,10 +226,16 @@ void CutRecorder::record_return_ratios(CutRecord& record) const {
   const verify::NetworkMirror& mirror = checker_.get_mirror();
   std::size_t existing_count = 0;
   std::size_t short_count = 0;
+  // Reoptimization avoids unstable links, so no tunnel is expected back on a path that has one.
+  absl::flat_hash_set<TunnelId> damped_ids;
   for (std::size_t index = 0; index < record.tunnels.size(); ++index) {
     const TunnelId id = graph_.get_tunnel_id(record.tunnels[index].head_end, record.tunnels[index].name);
     const verify::MirroredTunnel* tunnel = mirror.find_tunnel(id);
     if (!record.outcomes[index].is_affected || tunnel == nullptr) {
+      continue;
+    }
+    if (std::ranges::any_of(record.tunnels[index].path, std::bind_front(&CutRecorder::is_unstable, this))) {
+      damped_ids.insert(id);
       continue;
     }
     ++existing_count;
@@ -220,8 +245,10 @@ void CutRecorder::record_return_ratios(CutRecord& record) const {
     short_count += is_short && !tunnel->path.empty() ? 1 : 0;
   }
   const auto crossing_count = std::ranges::count_if(mirror.get_tunnels(), [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.path,
-                               [&](DirectionIndex direction) { return has_failed(record, direction); });
+    return !damped_ids.contains(entry.first) &&
+           std::ranges::any_of(entry.second.path, [&](DirectionIndex direction) {
+             return has_failed(record, direction) && !is_unstable(direction);
+           });
   });
   if (existing_count > 0) {
     record.return_ratio = static_cast<double>(crossing_count) / static_cast<double>(existing_count);

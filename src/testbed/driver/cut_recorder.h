@@ -2,6 +2,7 @@
 // s. The planner and the floor are computed afterwards, so that they take no CPU from the routers.
 #pragma once
 
+#include "core/adjacency/flap_damper.h"
 #include "testbed/driver/report.h"
 #include "verify/checks/history_checker.h"
 
@@ -46,7 +47,8 @@ struct CutRecord {
   std::vector<std::pair<Duration, Mbps>> net_changes;  // Of the net restored bandwidth, which starts at 0.
   bool has_event_gaps = false;
   std::optional<UnixTime> next_topology_change;
-  // Both are from kReturnTime after the repair, and relative to the affected tunnels that still exist.
+  // Both are from kReturnTime after the repair, and relative to the affected tunnels that still exist and
+  // whose earlier path has no unstable link.
   std::optional<double> return_ratio;      // All tunnels on `failed_links`.
   std::optional<double> short_path_ratio;  // The affected ones whose metric has not grown.
 };
@@ -74,6 +76,8 @@ class CutRecorder {
     std::vector<verify::RoutedTunnel> possible_victims;
   };
 
+  void record_adjacency_loss(UnixTime time, const verify::RouterEvent& entry);
+  [[nodiscard]] bool is_unstable(verify::DirectionIndex direction) const;
   void handle_actions(UnixTime time, const verify::InjectedActions& entry);
   void open_cut(CutRecord record);
   void transfer_restored_tunnels(const OpenCut& later_cut);
@@ -92,6 +96,8 @@ class CutRecorder {
   const verify::NetworkGraph& graph_;
   Timers timers_;
   FaultState faults_;  // Includes the item being processed, which the checker's mirror does not yet.
+  std::vector<FlapDamper>
+      dampers_;  // By direction. They follow the losses, and not the routers' own verdict.
   std::vector<CutRecord> records_;
   std::vector<OpenCut> open_cuts_;  // Oldest first.
   // Indices into `records_`. The last two lists start at `last_topology_change_`, and end with the next one.

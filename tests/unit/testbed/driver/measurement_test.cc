@@ -193,6 +193,30 @@ TEST_F(CutMeasurementTest, LastingFailureHasASettledMetricAndItsRepairAReturnRat
   EXPECT_EQ(cut.short_path_ratio, 1.0 / 3);
 }
 
+TEST_F(CutMeasurementTest, ReturnRatioLeavesOutOnlyTheTunnelsOfAnUnstableLink) {
+  const auto lose_adjacency = [&](Duration after_cut, const std::string& link) {
+    replay.add_item(cut_time + after_cut, verify::RouterEvent{0, AdjacencyEvent{.link = link}});
+  };
+  restore_all(10ms);
+  report_tunnel(3s, "t0", {"ab", "bd"});
+  // The second loss of ab makes it unstable, while ac is lost only once.
+  lose_adjacency(4s, "ab");
+  lose_adjacency(5s, "ab");
+  lose_adjacency(5s, "ac");
+  replay.add_item(cut_time + 6s, verify::InjectedActions{.actions = {RepairAction{target}}});
+  const CutTarget second_target{CutTargetKind::kLink, "cd"};
+  replay.add_item(cut_time + 7s,
+                  verify::InjectedActions{.actions = {CutAction{target}, CutAction{second_target}}});
+  replay.add_item(cut_time + 10s,
+                  verify::InjectedActions{.actions = {RepairAction{target}, RepairAction{second_target}}});
+  report_tunnel(11s, "t1", {});
+  report_tunnel(16s, "t1", lower_path);
+  std::ignore = measure_cut();
+  const CutRecord& record = replay.get_cuts().get_records().at(1);
+  EXPECT_EQ(record.return_ratio, 3.0 / 4);
+  EXPECT_EQ(record.short_path_ratio, 3.0 / 4);
+}
+
 TEST_F(CutMeasurementTest, EarlyChangeOfTheTopologyLeavesNoSettledMetricOrReturnRatio) {
   restore_all(10ms);
   replay.add_item(cut_time + 4s, verify::InjectedActions{.actions = {RepairAction{target}}});
