@@ -412,7 +412,10 @@ RealTimePriority::RealTimePriority() {
 
 RealTimePriority::~RealTimePriority() {
   const sched_param parameters{};
-  sched_setscheduler(0, SCHED_OTHER, &parameters);
+  // Clearing SCHED_RESET_ON_FORK needs CAP_SYS_NICE, without which the whole call would fail.
+  if (sched_setscheduler(0, SCHED_OTHER, &parameters) != 0) {
+    sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters);
+  }
 }
 
 // Setting a veth pair down takes the kernel milliseconds, and stalls both switches. See

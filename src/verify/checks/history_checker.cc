@@ -275,13 +275,24 @@ void HistoryChecker::handle_adjacency_event(UnixTime time, RouterIndex router, c
 
 void HistoryChecker::handle_actions(UnixTime time, const InjectedActions& entry) {
   findings_.last_state_change = last_input_ = time;
+  std::vector<UnixTime> ended_pause_starts;
   for (const WorkloadAction& action : entry.actions) {
     exemptions_.record_action(action);
+    if (const auto* resume = std::get_if<ResumeRouterAction>(&action)) {
+      const MirroredRouter& router = mirror_.get_router(graph_.find_router(resume->router).value());
+      if (router.state == ProcessState::kPaused) {
+        ended_pause_starts.push_back(router.state_changed);
+      }
+    }
     if (const auto* kill = std::get_if<KillRouterAction>(&action)) {
       mirror_.set_may_be_alive(graph_.find_router(kill->router).value(), entry.is_external);
     }
   }
   mirror_.apply_actions(time, entry.actions);
+  for (const UnixTime pause_start : ended_pause_starts) {
+    paths_.handle_resumption(pause_start);
+    standby_paths_.handle_resumption(pause_start);
+  }
   if (std::ranges::any_of(entry.actions, changes_topology)) {
     last_topology_input_ = time;
     paths_.check_after_faults(time);

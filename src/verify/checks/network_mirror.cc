@@ -21,6 +21,7 @@ void NetworkMirror::apply_actions(UnixTime time, std::span<const WorkloadAction>
     } else if (const auto* drain = std::get_if<DrainAction>(&action)) {
       apply_drain(time, *drain);
     } else {
+      update_fault_starts(time, action);
       update_process_states(time);
       for (LinkIndex index = 0; index < links_.size(); ++index) {
         if (MirroredLink& link = links_[index]; link.is_live != faults_.is_link_live(index)) {
@@ -158,6 +159,34 @@ bool NetworkMirror::has_had_capacity(DirectionIndex direction, UnixTime start, M
   const Mbps peak_mbps =
       std::max(state.reserved_mbps + state.claimed_mbps, peak == state.recent_peaks.end() ? 0 : peak->second);
   return peak_mbps + bandwidth_mbps <= graph_.get_direction(direction).reservable_mbps;
+}
+
+// `faults_` includes `action`, and `routers_` does not yet.
+void NetworkMirror::update_fault_starts(UnixTime time, const WorkloadAction& action) {
+  const auto* resume = std::get_if<ResumeRouterAction>(&action);
+  const MirroredRouter* router =
+      resume == nullptr ? nullptr : &routers_[graph_.find_router(resume->router).value()];
+  for (const std::size_t link : find_fault_links(action, faults_.get_index())) {
+    std::vector<UnixTime>& starts = links_[link].fault_starts;
+    if (faults_.is_link_live(link)) {
+      starts.clear();
+    } else if (starts.empty() || std::holds_alternative<CutAction>(action) ||
+               std::holds_alternative<KillRouterAction>(action) ||
+               std::holds_alternative<PauseRouterAction>(action)) {
+      starts.push_back(time);
+    } else if (router != nullptr && router->state == ProcessState::kPaused && starts.size() > 1 &&
+               has_kept_adjacency(static_cast<LinkIndex>(link), router->state_changed)) {
+      if (const auto pause = std::ranges::find(starts, router->state_changed); pause != starts.end()) {
+        starts.erase(pause);
+      }
+    }
+  }
+}
+
+bool NetworkMirror::has_kept_adjacency(LinkIndex link, UnixTime since) const {
+  const DirectionIndex direction = 2 * link;
+  return std::max(directions_[direction].adjacency_up_since,
+                  directions_[get_reverse_direction(direction)].adjacency_up_since) <= since;
 }
 
 void NetworkMirror::update_process_states(UnixTime time) {

@@ -37,6 +37,11 @@ struct MirroredLink {
   bool is_live = true;    // No injected fault is in force.
   UnixTime live_changed;  // The last change of `is_live`.
   UnixTime last_failure;  // The start of the last injected fault, or the last loss of the adjacency.
+  // The faults since the link was last live, oldest first. A pause that has ended while both ends kept the
+  // adjacency was no loss of the link, and is left out. Empty only if `is_live`.
+  std::vector<UnixTime> fault_starts;
+
+  [[nodiscard]] UnixTime get_loss_time() const { return is_live ? live_changed : fault_starts.front(); }
 };
 
 struct MirroredRouter {
@@ -87,6 +92,7 @@ class NetworkMirror {
   [[nodiscard]] LinkUsage get_usage() const;
 
   [[nodiscard]] bool was_drained(LinkIndex link, UnixTime since) const;
+  [[nodiscard]] bool has_kept_adjacency(LinkIndex link, UnixTime since) const;  // At both ends.
   // Returns since when the direction has been live, up at both ends and observed, or kEndOfTime.
   [[nodiscard]] UnixTime get_usable_since(DirectionIndex direction) const;
   // Returns whether the direction has been up, undrained and observed without interruption since `start`,
@@ -96,6 +102,7 @@ class NetworkMirror {
   static constexpr Duration kPeakRetention = std::chrono::seconds(10);
 
  private:
+  void update_fault_starts(UnixTime time, const WorkloadAction& action);
   void update_process_states(UnixTime time);
   void clear_router(UnixTime time, RouterIndex router);
   void remove_tunnels(RouterIndex head_end);

@@ -39,6 +39,13 @@ std::string describe_routers(const Answers& answers, std::string_view property, 
                      count > names.size() ? ", ..." : "");
 }
 
+// `time` is the epoch if no router has recorded a change.
+std::string describe_last_change(const Answers& answers, UnixTime StatusView::* time, UnixTime now) {
+  const StatusView& status = *std::ranges::max(answers, {}, time);
+  return status.*time == UnixTime() ? "never"
+                                    : fmt::format("{} ms ago on {}", (now - status.*time) / 1ms, status.name);
+}
+
 }  // namespace
 
 std::string diagnose_partition(std::span<const QueryResult<StatusView>> statuses, UnixTime now) {
@@ -61,17 +68,14 @@ std::string diagnose_partition(std::span<const QueryResult<StatusView>> statuses
   const auto has_other_bandwidth = [&](const StatusView& status) {
     return !has_other_topology(status) && status.database_digest != database_digest;
   };
-  const StatusView& changed = *std::ranges::max(answers, {}, &StatusView::database_changed);
-  const StatusView& rerouted = *std::ranges::max(answers, {}, &StatusView::routes_changed);
   return fmt::format(
-      "{}: {}, {}, {}, {}; the last database change was {} ms ago on {}, and the last route change {} ms ago "
-      "on {}",
-      total, describe_routers(answers, "another topology", has_other_topology),
+      "{}: {}, {}, {}, {}; the last database change was {}, and the last route change {}", total,
+      describe_routers(answers, "another topology", has_other_topology),
       describe_routers(answers, "only other bandwidth records", has_other_bandwidth),
       describe_routers(answers, "unadvertised changes", std::mem_fn(&StatusView::has_unadvertised_changes)),
       describe_routers(answers, "pending work", std::mem_fn(&StatusView::has_pending_work)),
-      (now - changed.database_changed) / 1ms, changed.name, (now - rerouted.routes_changed) / 1ms,
-      rerouted.name);
+      describe_last_change(answers, &StatusView::database_changed, now),
+      describe_last_change(answers, &StatusView::routes_changed, now));
 }
 
 }  // namespace pomona::verify

@@ -31,6 +31,28 @@ void PathChecker::check_after_faults(UnixTime time) {
   }
 }
 
+void PathChecker::handle_resumption(UnixTime pause_start) {
+  for (auto& [id, suspect] : suspects_) {
+    const MirroredTunnel* tunnel = mirror_.find_tunnel(id);
+    if (suspect.broken_since != pause_start || tunnel == nullptr) {
+      continue;
+    }
+    UnixTime first_fault = kEndOfTime;
+    for (const DirectionIndex direction : tunnel->*path_) {
+      const MirroredLink& link = mirror_.get_link(get_link_index(direction));
+      if (!mirror_.has_kept_adjacency(get_link_index(direction), pause_start) ||
+          mirror_.get_reservation(direction, id) < tunnel->bandwidth_mbps) {
+        first_fault = pause_start;
+      } else if (!link.is_live || link.last_failure > pause_start) {
+        first_fault = std::min(first_fault, link.is_live ? link.last_failure : link.get_loss_time());
+      }
+    }
+    if (first_fault != kEndOfTime) {
+      suspect.broken_since = std::max(pause_start, first_fault);
+    }
+  }
+}
+
 void PathChecker::reset_tunnel(TunnelId id) {
   if (const auto suspect = suspects_.extract(id)) {
     deadlines_.erase({suspect.mapped().deadline, id});
@@ -83,7 +105,7 @@ std::optional<LateActions::FailureTime> PathChecker::find_failure_time(const Mir
   LateActions::LinkTimes path;
   for (const DirectionIndex direction : tunnel.*path_) {
     const LinkIndex link = get_link_index(direction);
-    path.emplace(link, std::min(mirror_.get_link(link).live_changed, broken_since));
+    path.emplace(link, std::min(mirror_.get_link(link).get_loss_time(), broken_since));
   }
   return log_.find_failure_time(broken_since, path);
 }
@@ -99,7 +121,9 @@ std::optional<PathChecker::Defect> PathChecker::find_defect(TunnelId id, UnixTim
   }
   UnixTime last_failure;
   for (const DirectionIndex direction : tunnel->*path_) {
-    last_failure = std::max(last_failure, mirror_.get_link(get_link_index(direction)).last_failure);
+    const MirroredLink& link = mirror_.get_link(get_link_index(direction));
+    last_failure =
+        std::max({last_failure, link.last_failure, link.is_live ? UnixTime() : link.get_loss_time()});
     // A lost event may have been the loss of an adjacency.
     const UnixTime exact_after =
         mirror_.get_router(mirror_.get_graph().get_direction(direction).to).links_exact_after;
@@ -117,7 +141,7 @@ std::optional<PathChecker::Defect> PathChecker::find_defect(TunnelId id, UnixTim
         mirror_.get_router(mirror_.get_graph().get_direction(direction).from).links_exact_after;
     UnixTime deadline = kEndOfTime;
     if (!link.is_live) {
-      deadline = std::max(broken_since, link.live_changed + kRerouteDeadline);
+      deadline = std::max(broken_since, link.get_loss_time() + kRerouteDeadline);
     } else if (mirror_.get_reservation(direction, id) < tunnel->bandwidth_mbps) {
       deadline = std::max(reservation_deadline, owner_exact_after);
     }
@@ -143,7 +167,7 @@ std::string PathChecker::format_defect(UnixTime time, TunnelId id, DirectionInde
   const MirroredLink& link = mirror_.get_link(get_link_index(direction));
   const std::string defect =
       link.is_live ? fmt::format("reserves {} Mbit/s for it", mirror_.get_reservation(direction, id))
-                   : fmt::format("failed {} ms ago", (time - std::max(link.live_changed, failure_time)) /
+                   : fmt::format("failed {} ms ago", (time - std::max(link.get_loss_time(), failure_time)) /
                                                          std::chrono::milliseconds(1));
   return fmt::format("{}{} is reported up with {} Mbit/s, but {} {}",
                      path_ == &MirroredTunnel::path ? "" : "the standby path of ",

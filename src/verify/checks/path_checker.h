@@ -23,6 +23,10 @@ class PathChecker {
   // Checks the tunnels whose head-end or links the faults injected at `time` affect.
   void check_after_faults(UnixTime time);
 
+  // A pause has ended. If it cost a path no adjacency and no reservation, it did not break that path, which
+  // then counts as broken since the first other fault. Call it after the mirror has applied the resumption.
+  void handle_resumption(UnixTime pause_start);
+
   // The head-end replaced the tunnel's path or removed it, which meets any deadline.
   void reset_tunnel(TunnelId id);
 

@@ -329,6 +329,50 @@ TEST_F(UpMeansUpTest, PausedHeadEndMustReportRightAfterItResumes) {
   EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "bd from b reserves 0")));
 }
 
+// The router b pauses for 1.5 s, and the link bd is cut after 1 s of that.
+class CutDuringPauseTest : public HistoryTest {
+ protected:
+  void start_faults() {
+    bring_up();
+    inject_action(PauseRouterAction{"b"});
+    now += 1s;
+    cut_link("bd");
+    now += 500ms;
+  }
+  void resume_and_report_down(Duration after_cut) {
+    inject_action(ResumeRouterAction{"b"});
+    now += after_cut - 510ms;
+    set_reservation("ab", 0);
+    report_down();
+  }
+};
+
+TEST_F(CutDuringPauseTest, DeadlineCountsFromTheCutIfThePauseEndsWithoutALoss) {
+  start_faults();
+  resume_and_report_down(1990ms);
+  EXPECT_THAT(finish_history(), IsEmpty());
+}
+
+TEST_F(CutDuringPauseTest, FindsALateReactionToTheCut) {
+  start_faults();
+  resume_and_report_down(2020ms);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "failed 2000 ms ago")));
+}
+
+TEST_F(CutDuringPauseTest, DeadlineCountsFromThePauseIfItEndsAnAdjacency) {
+  start_faults();
+  add_event(graph.find_router("d").value(), AdjacencyEvent{"bd", false});
+  resume_and_report_down(1100ms);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "failed 2000 ms ago")));
+}
+
+TEST_F(CutDuringPauseTest, DeadlineCountsFromThePauseIfAReservationEndsDuringIt) {
+  start_faults();
+  set_reservation("ab", 0);
+  resume_and_report_down(1100ms);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "ab from a reserves 0")));
+}
+
 TEST_F(UpMeansUpTest, DoesNotJudgeAHopWhoseEventsWereLost) {
   add_item(EventGap{kRouterB});
   set_reservation("ab", 100);

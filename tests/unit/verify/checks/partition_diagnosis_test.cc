@@ -28,6 +28,8 @@ TEST(PartitionDiagnosis, ComparesWithTheMostCommonDigestsAndNamesExamples) {
             "bandwidth records (b), 0 with unadvertised changes, 4 with pending work (a, b, c, ...); the "
             "last database change was 40 ms ago on d, and the last route change 9000 ms ago on c");
   EXPECT_EQ(diagnose_partition(std::span(statuses).last(1), now), "0 of the partition's 1 routers answered");
+  EXPECT_TRUE(diagnose_partition(std::span(statuses).first(1), now)
+                  .ends_with("the last database change was never, and the last route change never"));
 }
 
 }  // namespace
