@@ -75,3 +75,31 @@ The audit's message now names that alarm, so their existing allowance covers the
 
 With the corrections, 4,000 seeds from 20600000 and all scenarios pass. So the weaker checks had hidden no bug in those seeds.
 The tests that changed between `6818647` and `96cb9b64` were not reviewed here, except for the driver's and the fuzzers'.
+
+## After 0.3.0
+
+A second reading of 0.3.0 listed the checks that were still weaker than in 0.2.1. These are restored or tightened:
+
+| Check | Now | Result |
+| --- | --- | --- |
+| P4's deadline after a restart | It starts once no router reports a restart, in every seed | Passes |
+| A measured delay on a link with a low bit rate | At most 250 ms above the link's, which is the queue that a lease tolerates | Passes |
+| Arrival times in exploration | On in each fourth seed that has a CPU model. The others stand for links between machines | Passes |
+| The outage rule in `test_promises.py` | The client's default of 0.2 s instead of 2 s | Passes |
+| Protected victims in `RandomPredictions` | The sets are equal again, and a switchover counts as a preemption | Passes |
+| `OwnPendingSetup` | Keeps its 64 kbit/s during the audit | One of the audit's 64 concurrent traces timed out. The audit now sends at most four for each router at once, and excuses nothing |
+| The known issues | [Each must fail](known-issue-tests.md) | |
+
+These stay, because the earlier check was wrong or the new one is as strict:
+
+| Check | Why |
+| --- | --- |
+| `pomona check` trusts a measured delay | It compares each database with what the link's owner reports, as it did with the declared delay. It knows no faults, so it has no other source. Runs and exploration bound the value |
+| The work after the loss of a distant router | `LossOfADistantRouterSearchesOnlyAroundIt` keeps the bound of 100 units for the old scenario, over four times the interval. The larger bound is for a new one, which loses the root |
+| The wait of 10 s in the test of an interrupted drain | Another router's record shows the drain, and P4 is the only promise about when it arrives |
+| `PomonaLinkUnstable` stays in the test of the alerts | The test cuts a link twice within a minute, which is that alert's condition |
+| The dry run of a restore into a smaller network | It pins three certain rows, and compares every certain row with the real run. The count depends on a race, which the dry run reports |
+| The repeated forwarding audit | It repeats only for a tunnel that moved during the audit, and fails on the third mismatch |
+
+These remain weaker or incomplete: a needless refusal of a protected pair that needs two exclusions; the passes that a timer starts, which do not count as pending work at first;
+the five scenarios that allow `link_delay_exceeded` of any size; repeated labels after a lost disk, whose tag the simulator does not model; and the property that a plan restores the most tunnels.

@@ -4,7 +4,7 @@ import pytest
 from lab_harness import make_link, make_ring, write_workload
 from promise_client import record_run
 from promise_hosts import expand_host_fault
-from promise_record import DETECTION_DEADLINE_S, Call, Fault, HopProbe, Record, TunnelView
+from promise_record import Call, Fault, HopProbe, Record, TunnelView
 from promise_rules import PromiseCheck
 
 PATH = "/v1/tunnels/probe-1"
@@ -34,7 +34,6 @@ def test_promises_hold_through_faults_under_load(create_lab):
 
     record, run_status = record_run(lab.directory, workload, ["--base-port", lab.base_port], writer_count=4)
 
-    record.max_slice_s = DETECTION_DEADLINE_S  # No promise bounds a wait for a core more tightly.
     check = PromiseCheck(record)
     assert check.violations == []
     assert run_status == 0

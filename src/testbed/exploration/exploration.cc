@@ -52,8 +52,7 @@ class Exploration {
     requests_.submit_burst();
     for (int count = random_.draw_integer(1, 3); count > 0 && network_.get_violations().empty(); --count) {
       run_disturbances();
-      // Polling in the other seeds would change the timing of those that tests pin.
-      end_round(/*keeps_outages=*/count > 1, /*polls_restarts=*/seed % 16 >= 8);
+      end_round(/*keeps_outages=*/count > 1);
     }
     if (network_.get_violations().empty()) {
       check_setup_race(network_, random_);
@@ -132,9 +131,9 @@ class Exploration {
     network_.run_for(random_.draw_log_duration(10us, max_gap));
   }
 
-  void end_round(bool keeps_outages, bool polls_restarts) {
+  void end_round(bool keeps_outages) {
     faults_.end_faults(keeps_outages);
-    faults_.wait_for_restarts(polls_restarts);
+    faults_.wait_for_restarts();
     if (reconfigurer_.has_changed_links()) {
       faults_.end_faults(/*keeps_outages=*/false);
       network_.run_for(Timers{}.request_timeout);
@@ -166,7 +165,10 @@ std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trac
   if (const std::uint64_t seed_class = seed % 16; seed_class == 2 || seed_class == 4 || seed_class == 13) {
     defaults.max_small_network_size = (seed / 16) % 2 == 0 ? 0 : topology.routers.size() / 2;
   }
-  const SimulatorOptions options = generate_simulator_options(random);
+  SimulatorOptions options = generate_simulator_options(random);
+  if (options.cpu_model) {
+    options.cpu_model->reports_arrival_times = seed % 4 == 0;
+  }
   CheckedSimulator network(topology, make_router_settings(topology, defaults), options, trace);
   if (seed % 2 == 1) {
     Random delay_random(seed);

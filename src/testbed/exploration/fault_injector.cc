@@ -220,12 +220,8 @@ void FaultInjector::disturb_handover(const std::string& router, Duration start_d
   schedule_end(delay, {.end = random_.draw_element(faults)});
 }
 
-void FaultInjector::wait_for_restarts(bool polls_status) {
+void FaultInjector::wait_for_restarts() {
   if (!std::exchange(has_restarts_, false)) {
-    return;
-  }
-  if (!polls_status) {
-    network_.run_for(kMaxRestartDuration);
     return;
   }
   std::vector<std::string> routers;

@@ -49,9 +49,8 @@ class FaultInjector {
 
   // Ends every fault now. With `keeps_outages`, cuts and dead routers stay, until the next call without it.
   void end_faults(bool keeps_outages);
-  // Follows end_faults. Runs until each restart has ended or has been given up. Without `polls_status`, it
-  // runs for the longest time that a restart can take, which postpones P4's deadline for the other faults.
-  void wait_for_restarts(bool polls_status);
+  // Follows end_faults. Runs until each restart has ended or has been given up.
+  void wait_for_restarts();
 
  private:
   struct Fault {

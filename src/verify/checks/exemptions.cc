@@ -231,7 +231,7 @@ bool Exemptions::may_raise_alarm(const std::string& router, const AlarmEvent& al
                          : may_raise_session_alarm({router, replica}, alarm.code);
 }
 
-// A low bit rate explains any delay, and a queue only its own.
+// A queue explains only its own delay, and a low bit rate only the queue that a lease tolerates.
 bool Exemptions::may_measure_delay(const std::string& router, const std::string& link, Duration delay) const {
   const NetworkGraph& graph = mirror_.get_graph();
   const auto direction = graph.find_direction(graph.find_router(router).value(), link);
@@ -242,7 +242,7 @@ bool Exemptions::may_measure_delay(const std::string& router, const std::string&
   const Duration excess = delay - graph.get_direction(*direction).delay - kDelayMeasurementError;
   return std::ranges::any_of(impairments->second, [&](const Impairment& impairment) {
     return impairment.end >= now_ - options_.recovery_time &&
-           (impairment.is_slow || excess <= impairment.queueing_delay);
+           excess <= impairment.queueing_delay + (impairment.is_slow ? kToleratedQueueingDelay : Duration());
   });
 }
 

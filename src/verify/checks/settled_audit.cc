@@ -103,6 +103,8 @@ void audit_measured_delays(const NetworkGraph& graph, const NetworkSnapshot& sna
 void audit_label_tables(const ObservedNetwork& network, const NetworkGraph& graph,
                         const NetworkSnapshot& snapshot, ViolationLog& log) {
   const std::vector<RoutedTunnel> tunnels = list_up_tunnels(graph, snapshot);
+  // In a small network, the probes share few links, and must not time out in each other's queue.
+  const std::size_t max_pending_count = std::min(kMaxConcurrentQueries, 4 * snapshot.size());
   std::size_t pending_count = 0;
   for (std::size_t index = 0; index < tunnels.size(); index += 1 + (tunnels.size() / kMaxTraceCount)) {
     const RoutedTunnel& tunnel = tunnels[index];
@@ -121,7 +123,7 @@ void audit_label_tables(const ObservedNetwork& network, const NetworkGraph& grap
                                                       graph.format_tunnel(tunnel.head_end, tunnel.name)));
           }
         });
-    run_until_done(network.access, [&] { return pending_count < kMaxConcurrentQueries; });
+    run_until_done(network.access, [&] { return pending_count < max_pending_count; });
   }
   run_until_done(network.access, [&] { return pending_count == 0; });
 }

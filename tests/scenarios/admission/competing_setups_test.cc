@@ -181,8 +181,7 @@ TEST_P(OwnPendingSetup, DoesNotCountTwice) {
   add_tunnel("a/new", {.tail_end = "c", .bandwidth_mbps = 400, .priority = GetParam()});
 
   EXPECT_EQ(get_down_count("b/other"), 0);
-  // The audit traces 64 tunnels at once, whose probes would time out at 64 kbit/s.
-  get_network().set_link_conditions("cd", {});
+  run_for(5s);  // Until the batch has its verdicts. The probes of the audit share the slow link with it.
 }
 
 INSTANTIATE_TEST_SUITE_P(Priorities, OwnPendingSetup, testing::Values(0, kLowestPriority));

@@ -304,7 +304,7 @@ std::set<std::string> predict_failing_tunnels(const Observation& change) {
 class ChangePredictions : public Predictions {
  protected:
   // Runs `action`, and returns the tunnels that were up and that it takes down, with `cause` if that is
-  // given.
+  // given. A protected victim counts too if it switches to its standby.
   std::set<std::string> record_outages(const std::function<void()>& action,
                                        std::optional<ChangeCause> cause = {}) {
     std::map<std::string, std::size_t> event_counts;
@@ -318,7 +318,10 @@ class ChangePredictions : public Predictions {
     for (const auto& [name, event_count] : event_counts) {
       const std::vector<TunnelEvent> events = get_events(name);
       for (const TunnelEvent& event : std::span(events).subspan(event_count)) {
-        if (event.state == TunnelState::kDown && event.cause == cause.value_or(event.cause)) {
+        const bool is_switched_victim =
+            cause == ChangeCause::kPreemption && event.cause == ChangeCause::kSwitchover;
+        if (is_switched_victim ||
+            (event.state == TunnelState::kDown && event.cause == cause.value_or(event.cause))) {
           names.insert(event.name);
         }
       }
@@ -702,13 +705,7 @@ bool compare_cut(const Observation& cut) {
   const CutPrediction prediction = predict_cut(NetworkModel(cut.before), cut.links);
   if (!prediction.has_race) {
     EXPECT_EQ(list_tunnel_names(prediction.outcome, prediction.down), cut.tunnels);
-    // A protected victim that switches to its standby is not reported down.
-    std::set<TunnelIndex> victims = prediction.victims;
-    std::erase_if(victims, [&](TunnelIndex index) {
-      const ModelTunnel& tunnel = prediction.outcome.get_tunnels()[index];
-      return tunnel.is_protected() && !tunnel.edges.empty() && !cut.victims.contains(tunnel.view->name);
-    });
-    EXPECT_EQ(list_tunnel_names(prediction.outcome, victims), cut.victims);
+    EXPECT_EQ(list_tunnel_names(prediction.outcome, prediction.victims), cut.victims);
   }
   return !prediction.has_race && !prediction.affected.empty();
 }

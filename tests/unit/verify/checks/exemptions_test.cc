@@ -50,6 +50,9 @@ TEST_F(ExemptionsTest, QueueExplainsOnlyAMeasuredDelayOfItsOwnSize) {
   exemptions.record_link_impairment("ab", 50ms, /*is_slow=*/false);
   EXPECT_TRUE(may_measure_delay(50ms));
   EXPECT_FALSE(may_measure_delay(100ms));
+  exemptions.record_link_impairment("ab", {}, /*is_slow=*/true);
+  EXPECT_TRUE(may_measure_delay(250ms));
+  EXPECT_FALSE(may_measure_delay(300ms));
 }
 
 TEST_F(ExemptionsTest, ReadyOwnerMayLackItsQuorumOnlyWithoutAMajority) {
