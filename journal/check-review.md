@@ -97,7 +97,7 @@ These stay, because the earlier check was wrong or the new one is as strict:
 | `pomona check` trusts a measured delay | It compares each database with what the link's owner reports, as it did with the declared delay. It knows no faults, so it has no other source. Runs and exploration bound the value |
 | The work after the loss of a distant router | `LossOfADistantRouterSearchesOnlyAroundIt` keeps the bound of 100 units for the old scenario, over four times the interval. The larger bound is for a new one, which loses the root |
 | The wait of 10 s in the test of an interrupted drain | Another router's record shows the drain, and P4 is the only promise about when it arrives |
-| `PomonaLinkUnstable` stays in the test of the alerts | The test cuts a link twice within a minute, which is that alert's condition |
+| `PomonaLinkUnstable` stays in the test of the alerts | The test cuts a link and then kills its router within a minute, which is that alert's condition |
 | The dry run of a restore into a smaller network | It pins three certain rows, and compares every certain row with the real run. The count depends on a race, which the dry run reports |
 | The repeated forwarding audit | It repeats only for a tunnel that moved during the audit, and fails on the third mismatch |
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "testbed/driver/host_completions.h"
 
@@ -81,6 +82,30 @@ class WaveSender {
   std::size_t failure_count_ = 0;  // Since the last change of `wave_size_`.
 };
 
+// Returns for each tunnel the length of its chain of diverse_from. A chain ends at a name that it repeats.
+std::vector<std::size_t> compute_chain_lengths(std::span<const TunnelRequest> tunnels) {
+  std::map<std::pair<std::string_view, std::string_view>, std::size_t> referrers;
+  for (std::size_t index = 0; index < tunnels.size(); ++index) {
+    if (!tunnels[index].spec.constraints.diverse_from.empty()) {
+      referrers.try_emplace({tunnels[index].head_end, tunnels[index].name}, index);
+    }
+  }
+  std::vector<std::size_t> lengths(tunnels.size());
+  for (const auto& entry : referrers) {
+    std::vector<std::size_t> chain;
+    auto next = referrers.find(entry.first);
+    while (next != referrers.end() && lengths[next->second] == 0) {
+      lengths[chain.emplace_back(next->second)] = 1;
+      next = referrers.find({entry.first.first, tunnels[next->second].spec.constraints.diverse_from});
+    }
+    std::size_t length = next == referrers.end() ? 0 : lengths[next->second];
+    for (const std::size_t index : std::views::reverse(chain)) {
+      lengths[index] = ++length;
+    }
+  }
+  return lengths;
+}
+
 }  // namespace
 
 InitialLoadReport request_initial_tunnels(const DriverOptions& options, Observer& observer,
@@ -88,9 +113,10 @@ InitialLoadReport request_initial_tunnels(const DriverOptions& options, Observer
   std::vector<std::size_t> indices(tunnels.size());
   std::iota(indices.begin(), indices.end(), 0);
   // A tunnel that names another in diverse_from follows it.
+  const std::vector<std::size_t> chain_lengths = compute_chain_lengths(tunnels);
   std::ranges::stable_sort(indices, {}, [&](std::size_t index) {
     const TunnelSpec& spec = tunnels[index].spec;
-    return std::tuple(!spec.constraints.diverse_from.empty(), spec.priority, -spec.bandwidth_mbps);
+    return std::tuple(chain_lengths[index], spec.priority, -spec.bandwidth_mbps);
   });
   InitialLoadReport report;
   const UnixTime start = observer.get_time();

@@ -244,8 +244,9 @@ std::optional<Path> find_path(const NetworkGraph& graph, RouterIndex head_end, R
   for (const DirectionIndex direction : path.value_or(Path())) {
     delay += graph.get_direction(direction).delay;
   }
-  // Routers refuse a path that is too long for P3, and need not find a shorter one of a higher metric.
-  return path && delay <= get_max_path_delay(path->size()) ? path : std::nullopt;
+  // Routers refuse a path that is too long, and need not find a shorter one of a higher metric.
+  return path && path->size() <= kMaxHopCount && delay <= get_max_path_delay(path->size()) ? path
+                                                                                           : std::nullopt;
 }
 
 bool has_loose_hops(const Constraints& constraints) {

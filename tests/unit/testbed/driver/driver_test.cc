@@ -424,6 +424,15 @@ TEST_F(DriverTest, AnInitialTunnelFailsAfterItsLastAttempt) {
   EXPECT_EQ(report.initial_retries.at("timeout"), 4 * 8);
 }
 
+TEST_F(DriverTest, RequestsAChainOfDiverseTunnelsFromItsStart) {
+  workload.tunnels.clear();
+  for (int index = 40; index >= 0; --index) {
+    TunnelRequest& request = workload.tunnels.emplace_back(make_request("t" + std::to_string(index), 1));
+    request.spec.constraints.diverse_from = index == 0 ? "" : "t" + std::to_string(index - 1);
+  }
+  EXPECT_EQ(run_without_violation({}).initial.acknowledged, 41);
+}
+
 TEST_F(DriverTest, StopsWhenInterrupted) {
   options.is_interrupted = [] { return true; };
   EXPECT_EQ(run_workload(testbed, workload, options).error(), "the run was interrupted");

@@ -115,5 +115,18 @@ TEST(PathSearchTest, FindsAProtectedPairThatTheBestPathBlocks) {
       graph, 0, 3, {}, [&](DirectionIndex direction) { return graph.get_link(direction).name != "13"; }));
 }
 
+TEST(PathSearchTest, FindsNoPathThatHasMoreLinksThanRoutersAccept) {
+  Topology topology{.routers = {{"r0"}}};
+  for (std::size_t index = 1; index <= kMaxHopCount + 1; ++index) {
+    const std::string name = "r" + std::to_string(index);
+    topology.links.push_back({.name = name, .a = topology.routers.back().name, .b = name, .metric = 1});
+    topology.routers.push_back({name});
+  }
+  const NetworkGraph graph(topology);
+  const auto is_usable = [](DirectionIndex /*direction*/) { return true; };
+  EXPECT_TRUE(find_path(graph, 0, kMaxHopCount, {}, is_usable));
+  EXPECT_FALSE(find_path(graph, 0, kMaxHopCount + 1, {}, is_usable));
+}
+
 }  // namespace
 }  // namespace pomona::verify
