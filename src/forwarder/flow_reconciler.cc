@@ -109,9 +109,11 @@ std::deque<Bundle> FlowReconciler::plan_bundles() {
 Bundle FlowReconciler::list_changes(const std::set<FlowKey>& keys) {
   Bundle changes;
   for (const FlowKey& key : keys) {
-    if (const auto flow = flows_.find(key); flow == flows_.end()) {
+    const auto flow = flows_.find(key);
+    if (flow == flows_.end()) {
       continue;
-    } else if (std::optional<FlowChange> change = find_change(key, flow->second.expected)) {
+    }
+    if (std::optional<FlowChange> change = find_change(key, flow->second.expected)) {
       changes.push_back(std::move(*change));
     } else if (!flow->second.expected && !flow->second.actual) {
       flows_.erase(flow);

@@ -57,6 +57,7 @@ constexpr std::uint16_t kAtomicAndOrderedFlags = 3;
 constexpr std::uint16_t kFlowMonitorFlags = 0b11111;
 constexpr std::uint32_t kListingTransactionId = 1;  // Later updates have 0.
 // An error's type and code.
+constexpr std::uint32_t kUnknownMultipartError = 1U << 16U | 2U;
 constexpr std::uint32_t kTableFullError = 5U << 16U | 1U;
 constexpr std::uint32_t kBundledMessageError = 17U << 16U | 13U;  // Follows the message's own error.
 constexpr std::uint8_t kPortDeletedReason = 1;
@@ -393,8 +394,8 @@ std::string encode_greeting() {
   std::string monitors;
   for (std::uint8_t table = 0; table < kTableCount; ++table) {
     const std::string table_and_add_command = encode_number<1>(table) + encode_number<1>(0);
-    monitors += encode_number<4>(table) + any_port_and_group + encode_number<2>(kFlowMonitorFlags) +
-                table_and_add_command + encode_match({});
+    monitors += fmt::format("{}{}{}{}{}", encode_number<4>(table), any_port_and_group,
+                            encode_number<2>(kFlowMonitorFlags), table_and_add_command, encode_match({}));
   }
   return encode_message(MessageType::kHello, {}) +
          encode_message(MessageType::kSetConfig, encode_number<2>(0) + encode_number<2>(1)) +
@@ -461,6 +462,10 @@ tl::expected<std::optional<Message>, std::string> take_message(std::string_view&
   const std::string_view body = input.substr(kHeaderBytes, byte_count - kHeaderBytes);
   std::optional<Message> message = decode_body(type, decode_number<4>(input, 4), body);
   if (!message && type == MessageType::kError && body.size() >= 4) {
+    if (decode_number<4>(body, 0) == kUnknownMultipartError) {
+      return tl::make_unexpected(
+          "the switch lacks the flow monitors of OpenFlow 1.4; use Open vSwitch 3.1 or later");
+    }
     return tl::unexpected(fmt::format("the switch reports the OpenFlow error type {}, code {}; see its log",
                                       decode_number<2>(body, 0), decode_number<2>(body, 2)));
   }

@@ -161,6 +161,21 @@ def test_each_switch_equals_its_table_or_is_reported_after_random_faults(lab, pr
 
 
 @needs_switch
+def test_the_time_of_a_dead_forwarder_is_not_counted_as_up(lab, processes):
+    def get_unknown_us(name):
+        return lab.run_json("availability", f"r0/{name}", "--since", "1h")["total"]["unknown_us"]
+
+    lab.add_tunnel("r0", "other", "r3", 100)
+    processes.kill_process("r1", "forward")
+    lab.run("tunnel", "resize", "r0/video", "2G")
+    wait_until(lambda: get_unknown_us("video") > 2_000_000)
+    processes.start_process("r1", "forward")
+    lab.run("check", "--wait")
+    wait_until(lambda: get_unknown_us("video") == get_unknown_us("video"), description="the gap has ended")
+    assert get_unknown_us("other") == 0
+
+
+@needs_switch
 def test_a_burst_of_foreign_flows_that_pauses_the_monitor_is_removed(lab):
     path = lab.directory / "flows"
     path.write_text("".join(f"table=3,metadata={index},actions=drop\n" for index in range(20_000)))
@@ -214,6 +229,16 @@ def test_a_renewal_that_waits_for_a_stalled_switch_grants_no_lease(lab):
         os.kill(switch_id, signal.SIGCONT)
         os.kill(forwarder_id, signal.SIGCONT)
     wait_until(lambda: carries_packets(lab, "video"))
+
+
+@needs_switch
+def test_a_lab_that_starts_again_without_switches_expects_no_forwarder(create_lab):
+    topology = make_topology([make_link("a", "b")])
+    lab = create_lab(topology, "--forwarding")
+    wait_until(lambda: "switch_error" in lab.fetch("a", "status"))
+    lab.run("lab", "down")
+    lab.start(topology)
+    assert "switch_error" not in lab.fetch("a", "status")
 
 
 def test_a_forwarder_waits_for_a_router_that_it_knows_only_by_its_address(create_lab, tmp_path):

@@ -5,6 +5,21 @@
 #include "testbed/lab/lab_switch.h"
 
 namespace pomona {
+namespace {
+
+// The routers of an earlier start with --forwarding would otherwise expect their forwarders.
+void remove_former_switches(const Lab& lab) {
+  if (!exists(lab.directory.get_forwarding_directory())) {
+    return;
+  }
+  const auto client = require_value(ApiClient::create(lab.inventory));
+  const auto replies = client->call_routers(client->get_router_names(), make_command_call(RemoveSwitch{}));
+  if (std::ranges::all_of(replies, [](const Reply& reply) { return reply.has_value(); })) {
+    remove_all(lab.directory.get_forwarding_directory());
+  }
+}
+
+}  // namespace
 
 void add_data_loss_option(CLI::App& command, LaunchOptions& options) {
   command.add_flag("--accept-data-loss", options.accepts_data_loss,
@@ -53,6 +68,8 @@ LabLaunch::LabLaunch(const LabDirectory& directory, Topology topology, const Lau
   }
   if (options.settings.has_switches) {
     start_switches(*lab_);
+  } else {
+    remove_former_switches(*lab_);
   }
   duration_ = std::chrono::steady_clock::now() - start;
 }

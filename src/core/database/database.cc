@@ -298,6 +298,13 @@ void Database::set_topology(Origin& origin, const TopologyContent& content) {
     generations_[content.router] = content.generation;
   }
   set_advertised_drains(origin.node, content.drains);
+  switch_gaps_.erase(origin.router);
+  if (content.switch_gap) {
+    AdvertisedSwitchGap& advertised = switch_gaps_[origin.router] = {*content.switch_gap};
+    for (const AdvertisedLink& link : content.links) {
+      advertised.links.push_back(make_link_id(link.settings.name));
+    }
+  }
   // The graph must not depend on which of the two records arrived first.
   if (origin.records.bandwidth.is_present()) {
     set_usage(origin.node, *decoder_.decode_bandwidth(origin.records.bandwidth.body).value());
@@ -353,6 +360,7 @@ void Database::remove_origin(OriginIndex index) {
     graph_.remove_router(origin.node);
   }
   origin_indexes_.erase(origin.router);
+  switch_gaps_.erase(origin.router);
   needed_bandwidths_.erase(index);
   free_origins_.push_back(index);
   subtract_digests(origin, total_digests_);

@@ -71,6 +71,7 @@ class Database {
 
   // By router, for neighbors and where it is not 0. An entry outlasts its router's records.
   [[nodiscard]] const std::map<std::string, std::uint64_t>& get_generations() const { return generations_; }
+  [[nodiscard]] const SwitchGaps& get_switch_gaps() const { return switch_gaps_; }
 
   // Updating it in steps spreads the work that the functions below would otherwise do at once.
   [[nodiscard]] SpanningTree& get_tree() { return tree_; }
@@ -125,6 +126,7 @@ class Database {
   RecordDecoder decoder_;
   std::map<std::string, std::string> replica_set_notices_;
   std::map<std::string, std::uint64_t> generations_;
+  SwitchGaps switch_gaps_;
   std::vector<Origin> origins_;
   std::vector<OriginIndex> free_origins_;
   absl::flat_hash_map<RouterId, OriginIndex> origin_indexes_;

@@ -116,7 +116,10 @@ std::size_t compute_max_drain_count(const RouterSettings& settings) {
   // The notice's network ID, generation and epoch, and the tags and lengths of the notice and the drains.
   constexpr std::size_t kFixedBytes = 96;
   constexpr std::size_t kBytesPerReplica = 2;
-  TopologyContent largest{.router = settings.name, .is_drained = true, .generation = settings.generation};
+  TopologyContent largest{.router = settings.name,
+                          .is_drained = true,
+                          .generation = settings.generation,
+                          .switch_gap = SwitchGap{UnixTime(Duration(1)), UnixTime(Duration(1))}};
   for (const LinkSettings& link : settings.links) {
     largest.links.push_back({.settings = link,
                              .adjacency_id = 1,
@@ -144,12 +147,15 @@ std::string encode_topology(const TopologyContent& content) {
   for (const AdvertisedLink& link : content.links) {
     encode_link(link, *message.add_links());
   }
+  if (content.switch_gap) {
+    message.mutable_switch_gap()->set_start_unix_us(content.switch_gap->start.time_since_epoch().count());
+    message.mutable_switch_gap()->set_end_unix_us(content.switch_gap->end.time_since_epoch().count());
+  }
   for (const LinkLoss& loss : content.link_losses) {
     wire::LinkLoss& encoded = *message.add_link_losses();
     encoded.set_link(to_integer(loss.link));
     encoded.set_failure_unix_us(loss.failure_time.time_since_epoch().count());
-    encoded.set_detection_delay_us(
-        std::min<Duration::rep>((loss.detection_time - loss.failure_time).count(), UINT32_MAX));
+    encoded.set_detection_delay_us((loss.detection_time - loss.failure_time).count());
   }
   if (message.ByteSizeLong() > kMaxTopologyRecordBytes) {
     message.clear_link_losses();
@@ -188,6 +194,11 @@ tl::expected<const TopologyContent*, std::string> RecordDecoder::decode_topology
   topology_.is_drained = topology_message_.is_drained();
   topology_.replica_set_notice = topology_message_.replica_set_notice();
   topology_.generation = topology_message_.generation();
+  topology_.switch_gap.reset();
+  if (topology_message_.has_switch_gap()) {
+    topology_.switch_gap = {UnixTime(Duration(topology_message_.switch_gap().start_unix_us())),
+                            UnixTime(Duration(topology_message_.switch_gap().end_unix_us()))};
+  }
   topology_.drains.clear();
   for (const std::uint64_t drain : topology_message_.drain_ids()) {
     topology_.drains.push_back(DrainId{drain});

@@ -6,6 +6,7 @@
 
 #include "core/database/graph.h"
 #include "core/model/link_loss.h"
+#include "core/model/switch_gap.h"
 #include "core/wire/link_state.pb.h"
 
 namespace pomona {
@@ -18,6 +19,7 @@ struct TopologyContent {
   std::vector<DrainId> drains;     // Saved here, for other routers to adopt.
   std::uint64_t generation = 0;
   std::vector<LinkLoss> link_losses;  // Only encoded, and omitted from a record that has no room.
+  std::optional<SwitchGap> switch_gap;
 };
 
 // What a bandwidth record says about one link. It lists reserved rather than unreserved bandwidth, because

@@ -12,6 +12,7 @@ ForwardingTable::ForwardingTable(Context& context, const RouterSettings& setting
     : context_(context),
       settings_(settings),
       boot_id_(boot_id),
+      start_time_(context.now.wall),
       ledger_(ledger),
       signaling_(signaling),
       hops_(signaling.get_hops()),
@@ -127,7 +128,8 @@ void ForwardingTable::finish_slice() {
 }
 
 TimePoint ForwardingTable::get_next_deadline() const {
-  return std::min(get_release_time(), switch_monitor_.get_next_deadline());
+  return std::min({get_release_time(), delayed_resvs_.empty() ? kNever : delayed_resvs_.begin()->first,
+                   switch_monitor_.get_next_deadline()});
 }
 
 TimePoint ForwardingTable::get_release_time() const {
@@ -150,23 +152,37 @@ void ForwardingTable::publish_changes() {
     publish_prefixes();
   }
   std::vector<TunnelId> changed_tunnels = tunnels_.take_changes();
+  bool is_urgent = false;
   for (const HopChange& change : hops_.take_changes()) {
     if (change.is_head_end) {
       changed_tunnels.push_back(change.tunnel);
     } else {
-      update_entry(label_entries_, change.in_label, make_label_entry(change.in_label));
+      is_urgent |= update_label_entry(change.in_label);
     }
   }
-  bool has_moved_packets = false;
   for (const TunnelId id : changed_tunnels) {
-    has_moved_packets |= update_tunnel_entry(id);
+    is_urgent |= update_tunnel_entry(id);
   }
   const TimePoint deadline = context_.now.monotonic + kForwarderTimeout;
   for (HeldResv& resv : signaling_.take_held_resvs()) {
-    pending_changes_.push_back({std::move(resv), version_, deadline});
+    hold_resv(std::move(resv), deadline);
   }
-  if (has_moved_packets && signaling_.get_forwarder_state() == ForwarderState::kCurrent) {
+  if (is_urgent && signaling_.get_forwarder_state() == ForwarderState::kCurrent) {
     pending_changes_.push_back({std::nullopt, version_, deadline});
+  }
+}
+
+// The waits of a long path must not add up. So once they exceed one timeout, only the last hop before the
+// head-end waits, and gives the switches of the others their time.
+void ForwardingTable::hold_resv(HeldResv resv, TimePoint deadline) {
+  const Hop* hop = hops_.find_by_label(resv.in_label);
+  if (resv.message.forwarder_wait >= kForwarderTimeout && hop != nullptr && hop->path.hop_index > 1) {
+    resv.message.has_unprogrammed_hop = true;
+    delayed_resvs_.emplace(context_.now.monotonic, std::move(resv));
+  } else if (resv.message.has_unprogrammed_hop) {
+    delayed_resvs_.emplace(deadline, std::move(resv));
+  } else {
+    pending_changes_.push_back({std::move(resv), version_, deadline});
   }
 }
 
@@ -178,11 +194,21 @@ void ForwardingTable::publish_prefixes() {
     if (std::optional<ForwardingEntry> entry = make_tunnel_entry(id); entry && !entry->prefixes.empty()) {
       update_entry(tunnel_entries_, id,
                    ForwardingEntry{.tunnel = entry->tunnel, .prefixes = entry->prefixes});
+      unverified_time_.record_withheld_prefixes(
+          {tunnel->name, tunnels_.get_own_id(), start_time_, context_.now.wall});
     }
   }
   for (const auto& [id, tunnel] : tunnels_.get_all()) {
     update_entry(tunnel_entries_, id, make_tunnel_entry(id));
   }
+}
+
+bool ForwardingTable::update_label_entry(Label label) {
+  std::optional<ForwardingEntry> entry = make_label_entry(label);
+  const bool is_awaited =
+      entry && !label_entries_.contains(label) && hops_.find_by_label(label)->path.awaits_forwarder;
+  update_entry(label_entries_, label, std::move(entry));
+  return is_awaited;
 }
 
 bool ForwardingTable::update_tunnel_entry(TunnelId id) {
@@ -193,7 +219,16 @@ bool ForwardingTable::update_tunnel_entry(TunnelId id) {
                          std::tie(entry->out_link, entry->out_label) !=
                              std::tie(old_entry->second.out_link, old_entry->second.out_label);
   update_entry(tunnel_entries_, id, std::move(entry));
+  record_route(id);
   return has_moved;
+}
+
+void ForwardingTable::record_route(TunnelId id) {
+  if (const Tunnel* tunnel = tunnels_.find(id); tunnel != nullptr && tunnel->is_up()) {
+    unverified_time_.record_route(id, tunnel->name, tunnel->active->route, context_.now);
+  } else {
+    unverified_time_.record_route(id, {}, {}, context_.now);
+  }
 }
 
 std::optional<ForwardingEntry> ForwardingTable::make_label_entry(Label label) const {
@@ -263,8 +298,13 @@ void ForwardingTable::release_resvs(std::uint64_t max_version) {
   for (; !pending_changes_.empty() && pending_changes_.front().version <= max_version;
        pending_changes_.pop_front()) {
     if (std::optional<HeldResv>& resv = pending_changes_.front().resv) {
+      resv->message.forwarder_wait += std::chrono::ceil<std::chrono::milliseconds>(
+          context_.now.monotonic - (pending_changes_.front().deadline - kForwarderTimeout));
       signaling_.release_resv(std::move(*resv));
     }
+  }
+  while (!delayed_resvs_.empty() && delayed_resvs_.begin()->first <= context_.now.monotonic) {
+    signaling_.release_resv(std::move(delayed_resvs_.extract(delayed_resvs_.begin()).mapped()));
   }
   signaling_.resume_waiting_hops();
 }

@@ -7,6 +7,7 @@
 
 #include "core/forwarding/label_range.h"
 #include "core/forwarding/switch_monitor.h"
+#include "core/forwarding/unverified_time_recorder.h"
 #include "core/signaling/signaling.h"
 #include "core/tunnels/tunnel_table.h"
 
@@ -23,8 +24,12 @@ class ForwardingTable {
   [[nodiscard]] Reply handle_acknowledgment(const AcknowledgeForwarding& acknowledgment);
   [[nodiscard]] Reply handle_report(ReportSwitch report);
   void remove_switch();
+  [[nodiscard]] const std::optional<SwitchGap>& get_switch_gap() const { return switch_monitor_.get_gap(); }
+  [[nodiscard]] UnverifiedTimeRecorder& get_unverified_time() { return unverified_time_; }
 
-  [[nodiscard]] bool is_awaiting_forwarder() const { return !pending_changes_.empty(); }
+  [[nodiscard]] bool is_awaiting_forwarder() const {
+    return !pending_changes_.empty() || !delayed_resvs_.empty();
+  }
   void export_state(wire::Handover& handover) const;
   // Follows the import of a restart's hops and tunnels.
   void import_state(const wire::Handover& handover);
@@ -46,9 +51,13 @@ class ForwardingTable {
 
   void start_publishing();
   void publish_changes();
+  void hold_resv(HeldResv resv, TimePoint deadline);
   void publish_prefixes();
+  // Returns whether a new path needs the entry.
+  bool update_label_entry(Label label);
   // Returns whether the tunnel's packets have moved from one path to another.
   bool update_tunnel_entry(TunnelId id);
+  void record_route(TunnelId id);
   [[nodiscard]] TimePoint get_release_time() const;
   [[nodiscard]] std::optional<ForwardingEntry> make_label_entry(Label label) const;
   [[nodiscard]] std::optional<ForwardingEntry> make_tunnel_entry(TunnelId id) const;
@@ -61,12 +70,14 @@ class ForwardingTable {
   Context& context_;
   const RouterSettings& settings_;
   const std::uint64_t boot_id_;
+  const UnixTime start_time_;
   const Ledger& ledger_;
   Signaling& signaling_;
   HopTable& hops_;
   TunnelTable& tunnels_;
   LabelRange label_range_;
   SwitchMonitor switch_monitor_;
+  UnverifiedTimeRecorder unverified_time_;
 
   bool is_publishing_ = false;
   // Until the request log has caught up, any tunnel may have lost or gained a prefix, so no entry has one.
@@ -76,6 +87,7 @@ class ForwardingTable {
   absl::btree_map<TunnelId, ForwardingEntry> tunnel_entries_;
 
   std::deque<PendingChange> pending_changes_;
+  std::multimap<TimePoint, HeldResv> delayed_resvs_;  // These wait for a time, not for the forwarder.
   std::uint64_t acknowledged_version_ = 0;
   // After a timeout, no Resv is held until the forwarder has acknowledged this version.
   std::uint64_t overdue_version_ = 0;

@@ -13,10 +13,13 @@ constexpr Duration kSwitchReportTimeout = 3 * kSwitchVerificationInterval;
 // Also for the first report after a start. A switch that is later than this drops the packets of moved
 // tunnels.
 constexpr Duration kMaxSwitchLag = kEntryLingerTime;
+// Head-ends look at the advertised gap every few seconds, so a new one this soon after it extends it.
+constexpr Duration kMinGapDistance = std::chrono::seconds(10);
 
 }  // namespace
 
-SwitchMonitor::SwitchMonitor(Context& context, const StoredState& stored_state) : context_(context) {
+SwitchMonitor::SwitchMonitor(Context& context, const StoredState& stored_state)
+    : context_(context), unverified_since_(context.now.wall) {
   if (const auto table = stored_state.find(kSwitchTable);
       table != stored_state.end() && table->second.contains(kPresenceKey)) {
     switch_ = Switch{.report_deadline = context.now.monotonic + kMaxSwitchLag};
@@ -26,17 +29,20 @@ SwitchMonitor::SwitchMonitor(Context& context, const StoredState& stored_state) 
 void SwitchMonitor::handle_report(std::string error) {
   if (!switch_) {
     switch_ = Switch{};
+    unverified_since_ = context_.now.wall;
     context_.write_storage({{.table = kSwitchTable, .key = kPresenceKey, .value = ""}});
   }
   switch_->report_deadline = context_.now.monotonic + kSwitchReportTimeout;
   if (error.empty()) {
-    switch_->verification_time = context_.now.wall;
+    switch_->verification_time = unverified_since_ = context_.now.wall;
   }
   set_error(std::move(error));
 }
 
 void SwitchMonitor::remove_switch() {
-  if (std::exchange(switch_, std::nullopt)) {
+  if (switch_) {
+    set_error({});
+    switch_.reset();
     context_.write_storage({{.table = kSwitchTable}});
   }
 }
@@ -73,6 +79,12 @@ void SwitchMonitor::set_error(std::string error) {
   if (!error.empty() && error != switch_->error) {
     context_.raise_alarm("switch_unverified", error);
   }
+  if (error.empty() && gap_ && gap_->is_open()) {
+    gap_->end = context_.now.wall;
+  } else if (!error.empty()) {
+    const bool extends_gap = gap_ && gap_->end > context_.now.wall - kMinGapDistance;
+    gap_ = {extends_gap ? gap_->start : unverified_since_};
+  }
   switch_->error = std::move(error);
 }
 
@@ -106,7 +118,10 @@ void SwitchMonitor::import_state(const wire::Handover& handover) {
   const wire::HandoverSwitch& state = handover.switch_state();
   switch_ = Switch{.error = state.error()};
   if (state.has_verification_unix_us()) {
-    switch_->verification_time = UnixTime(Duration(state.verification_unix_us()));
+    switch_->verification_time = unverified_since_ = UnixTime(Duration(state.verification_unix_us()));
+  }
+  if (!switch_->error.empty()) {
+    gap_ = {unverified_since_};
   }
   if (state.has_report_timeout_us()) {
     switch_->report_deadline = context_.now.monotonic + Duration(state.report_timeout_us());

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/model/context.h"
+#include "core/model/switch_gap.h"
 
 namespace pomona {
 
@@ -21,6 +22,9 @@ class SwitchMonitor {
   void record_versions(std::uint64_t table_version, std::uint64_t acknowledged_version);
 
   [[nodiscard]] bool has_switch() const { return switch_.has_value(); }
+
+  // The latest one.
+  [[nodiscard]] const std::optional<SwitchGap>& get_gap() const { return gap_; }
 
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -43,6 +47,8 @@ class SwitchMonitor {
 
   Context& context_;
   std::optional<Switch> switch_;
+  std::optional<SwitchGap> gap_;
+  UnixTime unverified_since_;  // The start of the next gap.
 };
 
 }  // namespace pomona

@@ -89,6 +89,14 @@ const std::map<std::string, std::uint64_t>& LinkState::get_generations() const {
   return modules_->database.get_generations();
 }
 
+void LinkState::set_switch_gap(const std::optional<SwitchGap>& gap) {
+  modules_->originator.set_switch_gap(gap);
+}
+
+const SwitchGaps& LinkState::get_switch_gaps() const {
+  return modules_->database.get_switch_gaps();
+}
+
 void LinkState::set_replica_set_notice(std::string notice) {
   modules_->originator.set_replica_set_notice(std::move(notice));
 }

@@ -15,6 +15,7 @@
 #include "core/link_state/local_link_source.h"
 #include "core/model/context.h"
 #include "core/model/evidence_limits.h"
+#include "core/model/switch_gap.h"
 #include "core/wire/frame.pb.h"
 
 namespace pomona {
@@ -39,6 +40,8 @@ class LinkState {
   [[nodiscard]] bool is_drain_advertised(DrainId drain);
   [[nodiscard]] bool take_drain_change();
   [[nodiscard]] const std::map<std::string, std::uint64_t>& get_generations() const;
+  void set_switch_gap(const std::optional<SwitchGap>& gap);
+  [[nodiscard]] const SwitchGaps& get_switch_gaps() const;
   // A topology record carries this for the request log, which the notices of all routers reach, by router.
   void set_replica_set_notice(std::string notice);
   std::map<std::string, std::string> take_replica_set_notices();

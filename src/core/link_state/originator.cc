@@ -54,6 +54,12 @@ void Originator::set_drain_state(bool is_router_drained, const std::set<LinkId>&
   }
 }
 
+void Originator::set_switch_gap(const std::optional<SwitchGap>& gap) {
+  if (std::exchange(topology_.switch_gap, gap) != gap) {
+    update_topology();
+  }
+}
+
 void Originator::set_replica_set_notice(std::string notice) {
   topology_.replica_set_notice = std::move(notice);
   update_topology();

@@ -24,6 +24,7 @@ class Originator {
   void set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links,
                        const std::vector<DrainId>& saved_drains);
   void set_replica_set_notice(std::string notice);
+  void set_switch_gap(const std::optional<SwitchGap>& gap);
   // The record of a lost link waits this long.
   void set_withdrawal_delay(Duration delay) { withdrawal_delay_ = delay; }
   void handle_adjacency_change(AdjacencyChange change);

@@ -13,11 +13,13 @@ tl::expected<OutageBatch, CommandError> Router::take_outage_batch(bool restarts_
     outages.restart_session();
   }
   const TimePoint now = modules_->context.now.monotonic;
-  return outages.take_batch(
+  OutageBatch batch = outages.take_batch(
       {.get_topology_record = std::bind_front(&LinkState::get_topology_body, &modules_->link_state),
        .oldest_evidence =
            std::max(modules_->signaling.get_evidence().get_change_time(), now) - kMaxEvidenceAge,
        .was_disk_outdated = modules_->log.was_disk_outdated()});
+  modules_->forwarding.get_unverified_time().fill_batch(modules_->link_state.get_switch_gaps(), batch);
+  return batch;
 }
 
 tl::expected<ChangeSegments, CommandError> Router::get_change_segments() const {

@@ -151,6 +151,7 @@ void Router::Modules::run_planning() {
 }
 
 void Router::Modules::run_flooding() {
+  link_state.set_switch_gap(forwarding.get_switch_gap());
   link_state.set_needed_bandwidth(head_end.find_needed_mbps());
   if (link_state.run_flooding_timers()) {
     scheduler.record_change();

@@ -306,6 +306,8 @@ void encode_message(const ResvMessage& message, wire::Resv& encoded) {
   encode_ids(message.recorded_route, *encoded.mutable_recorded_route());
   encode_names(message.victims, *encoded.mutable_victims());
   encoded.set_victim_count(message.victim_count);
+  encoded.set_forwarder_wait_ms(static_cast<std::uint32_t>(message.forwarder_wait.count()));
+  encoded.set_has_unprogrammed_hop(message.has_unprogrammed_hop);
 }
 
 ResvMessage decode_message(const wire::Resv& encoded) {
@@ -318,7 +320,9 @@ ResvMessage decode_message(const wire::Resv& encoded) {
           .victim_count = encoded.victim_count(),
           .age_ms = encoded.age_ms(),
           .tag = static_cast<LabelTag>(encoded.tag()),
-          .age_limit = decode_age_limit(encoded)};
+          .age_limit = decode_age_limit(encoded),
+          .has_unprogrammed_hop = encoded.has_unprogrammed_hop(),
+          .forwarder_wait = std::chrono::milliseconds(encoded.forwarder_wait_ms())};
 }
 
 void encode_message(const PathErrMessage& message, wire::PathErr& encoded) {

@@ -78,6 +78,8 @@ struct ResvMessage {
   LabelTag tag = 0;
   AgeLimit age_limit;
   bool is_restoration = false;  // Each hop takes it from its Path.
+  bool has_unprogrammed_hop = false;
+  std::chrono::milliseconds forwarder_wait{};
 };
 
 // What has refused a Path in place of the bandwidth of its link.

@@ -41,6 +41,21 @@ class Forwarding : public Scenario {
     return table->entries;
   }
 
+  // Adds the unverified periods of a's next batch to `periods`.
+  void collect_periods() {
+    bool is_done = false;
+    get_simulator().post_input("a", [&](Router& core) {
+      const OutageBatch batch = core.take_outage_batch(false).value();
+      for (const UnverifiedPeriod& period : batch.unverified_periods) {
+        periods[period.name] = period;
+      }
+      is_done = true;
+    });
+    run_until_done(get_simulator(), [&] { return is_done; });
+  }
+
+  Duration get_length(const std::string& name) const { return periods.at(name).end - periods.at(name).start; }
+
   void report_switch(const std::string& router, const std::string& error = "") {
     EXPECT_EQ(get_outcome(run_command(router, ReportSwitch{get_status(router).boot_id, error})), "ok");
   }
@@ -71,6 +86,7 @@ class Forwarding : public Scenario {
     }
   }
 
+  std::map<std::string, UnverifiedPeriod> periods;  // By tunnel.
   const TunnelSpec video{.tail_end = "d", .bandwidth_mbps = 100, .prefixes = {"192.0.2.0/24"}};
 };
 
@@ -234,6 +250,8 @@ TEST_F(Forwarding, HeadEndOnAnOldDiskPublishesNoPrefixUntilItHasCaughtUp) {
   wait_for_convergence();
   EXPECT_EQ(entries["video"].prefixes, video.prefixes);
   EXPECT_EQ(entries["wide"].action, ForwardingAction::kPush);
+  collect_periods();
+  EXPECT_GE(get_length("wide"), 5s);
   get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
 }
 
@@ -309,6 +327,31 @@ TEST_F(Forwarding, RouterExpectsItsForwarderAfterACrashUntilTheSwitchIsRemoved) 
   EXPECT_EQ(get_status("b").switch_error, std::nullopt);
 }
 
+TEST_F(Forwarding, TimeOnAnUnverifiedSwitchIsRecordedAlsoForAPathThatWasLeft) {
+  allow_violations("switch_unverified");
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/video", video);
+  add_tunnel("a/ending", {.tail_end = "b", .bandwidth_mbps = 100});
+  add_tunnel("a/other", {.tail_end = "c", .bandwidth_mbps = 100});
+  report_switch("b");
+  run_for(5s);
+  submit_command("b", SetDrain{{DrainKind::kRouter, "b"}, true});
+  run_for(5s);
+  collect_periods();
+  EXPECT_THAT(periods, IsEmpty());
+
+  run_for(10s);
+  collect_periods();
+  ASSERT_THAT(periods, ElementsAre(testing::Key("ending"), testing::Key("video")));
+  EXPECT_EQ(periods["ending"].end, UnixTime::max());
+  EXPECT_GE(get_length("video"), 5s);
+  EXPECT_LT(get_length("video"), 10s);
+  report_switch("b");
+  run_for(3s);
+  collect_periods();
+  EXPECT_EQ(std::chrono::round<std::chrono::seconds>(get_length("ending")), 20s);
+}
+
 TEST_F(Forwarding, MoveJustAfterACrashWaitsForTheForwarder) {
   allow_violations("switch_unverified");
   start_network(make_diamond());
@@ -347,6 +390,25 @@ TEST_F(Forwarding, SlowForwarderDelaysOnlyOneSetup) {
     EXPECT_LT(get_simulator().get_time() - start, max_duration) << name;
   }
   EXPECT_EQ(get_status("b").counters.at("forwarder_timeouts"), 1);
+}
+
+TEST_F(Forwarding, WaitsForSlowForwardersDoNotAddUpAndDropNoPacket) {
+  std::vector<ScenarioLink> links;
+  for (char router = 'a'; router < 'p'; ++router) {
+    links.push_back({.name = {router, static_cast<char>(router + 1)}});
+  }
+  start_network(links);
+  std::vector<Duration> delays(links.size() + 1, 180ms);
+  delays[0] = delays[1] = 1ms;
+  get_network().attach_forwarders(delays);
+  run_for(1s);
+  const UnixTime start = get_simulator().get_time();
+  add_tunnel("a/video", {.tail_end = "p", .bandwidth_mbps = 100});
+  EXPECT_LT(get_simulator().get_time() - start, 3 * kForwarderTimeout + 50ms);
+  run_for(2ms);
+  submit_command("a", PatchTunnel{"video", {.bandwidth_mbps = 200}});
+  EXPECT_EQ(count_dropped_packets(1s), 0);
+  EXPECT_EQ(get_tunnel("a/video").spec.bandwidth_mbps, 200);
 }
 
 TEST_F(Forwarding, ResvWaitsForVictimsAndThenForTheForwarder) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <ranges>
 
 namespace pomona {
 namespace {
@@ -66,10 +67,10 @@ class FlowReconcilerTest : public testing::Test {
 
   static std::optional<std::uint64_t> find_tunnel(const std::map<FlowKey, Instructions>& flows,
                                                   std::uint32_t address) {
-    for (auto flow = flows.rbegin(); flow != flows.rend(); ++flow) {
-      if (const Ipv4Prefix prefix = flow->first.match.destination.value();
+    for (const auto& [key, instructions] : std::views::reverse(flows)) {
+      if (const Ipv4Prefix prefix = key.match.destination.value();
           (address & prefix.get_mask()) == prefix.address) {
-        return flow->second.metadata;
+        return instructions.metadata;
       }
     }
     return std::nullopt;

@@ -81,6 +81,7 @@ TEST(OpenFlow, NamesWhatItCannotUse) {
   EXPECT_THAT(get_error("0400000800000000"), HasSubstr("does not speak OpenFlow 1.4"));
   EXPECT_THAT(get_error("0502000400000000"), HasSubstr("length 4"));
   EXPECT_THAT(get_error("0501000c0000000000050002"), HasSubstr("type 5, code 2"));
+  EXPECT_THAT(get_error("0501000c0000000100010002"), HasSubstr("lacks the flow monitors"));
   EXPECT_THAT(get_error("050c001000000000"
                         "0100000000000000"),
               HasSubstr("malformed"));
