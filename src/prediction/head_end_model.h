@@ -103,6 +103,8 @@ class HeadEndModel {
   // Tries `edges` without a search. With `allows_drained` they may cross further drained elements.
   bool signal_suggestion(const ModelSetup& setup, std::span<const EdgeIndex> edges,
                          bool allows_drained = false);
+  bool signal_suggested_pair(const ModelSetup& setup, std::span<const EdgeIndex> edges,
+                             std::span<const EdgeIndex> standby_edges);
   // A saved request keeps its standby unless that shares a risk with `edges`.
   bool signal_path(const ModelSetup& setup, std::span<const EdgeIndex> edges, bool may_preempt = false);
   bool signal_paths(const ModelSetup& setup, std::span<const EdgeIndex> edges,

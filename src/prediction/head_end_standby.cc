@@ -69,14 +69,21 @@ bool HeadEndModel::set_up_pair(const ModelSetup& setup, AdmissionLevel level) {
          signal_paths(setup, pair->active.edges, pair->standby.edges, level == AdmissionLevel::kPreempt);
 }
 
+bool HeadEndModel::signal_suggested_pair(const ModelSetup& setup, std::span<const EdgeIndex> edges,
+                                         std::span<const EdgeIndex> standby_edges) {
+  if (edges.empty() || standby_edges.empty()) {
+    return false;
+  }
+  ModelQuery model_query(model_, setup.index, get_request(setup));
+  const PathQuery& query = complete_query(model_query, setup, AdmissionLevel::kUnreservedOnly);
+  return !check_path(view_, query, edges) && !check_path(view_, query, standby_edges) &&
+         assess_diversity(model_.get_graph(), edges, standby_edges) == Diversity::kNode &&
+         signal_paths(setup, edges, standby_edges);
+}
+
 bool HeadEndModel::build_standby(TunnelIndex index, std::span<const EdgeIndex> suggestion) {
   const ModelSetup setup{index, SetupKind::kStandbyBuild};
-  const ModelTunnel& tunnel = model_.get_tunnels()[index];
-  ModelQuery query(model_, index);
-  return (!suggestion.empty() &&
-          !check_path(view_, complete_query(query, setup, AdmissionLevel::kUnreservedOnly), suggestion) &&
-          assess_diversity(model_.get_graph(), tunnel.edges, suggestion) == Diversity::kNode &&
-          signal_paths(setup, tunnel.edges, suggestion)) ||
+  return signal_suggested_pair(setup, model_.get_tunnels()[index].edges, suggestion) ||
          set_up_pair(setup, AdmissionLevel::kUnreservedOnly);
 }
 

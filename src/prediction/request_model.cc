@@ -449,7 +449,11 @@ std::optional<Reply> RequestModel::search_path(TunnelIndex index, const PendingR
       has_backup_path ? model_.resolve_path(make_router_id(pending.view->head_end), restore->path)
       : may_keep_path ? old_edges
                       : std::vector<EdgeIndex>();
-  if (head_ends_.signal_suggestion(setup, suggestion, /*allows_drained=*/has_backup_path) ||
+  if ((setup.keeps_standby &&
+       head_ends_.signal_suggested_pair(
+           setup, suggestion,
+           model_.resolve_path(make_router_id(pending.view->head_end), *restore->standby_path))) ||
+      head_ends_.signal_suggestion(setup, suggestion, /*allows_drained=*/has_backup_path) ||
       head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly) ||
       (phase != Phase::kUnreserved && spec.priority < kLowestPriority && !requires_free_path &&
        head_ends_.set_up_path(setup, AdmissionLevel::kPreempt))) {

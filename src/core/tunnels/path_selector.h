@@ -119,6 +119,7 @@ class PathSelector : HeadEndPart {
     return setup.is_request() && needs_pair(setup);
   }
   [[nodiscard]] std::optional<SelectedPath> select_pair(const Setup& setup, AdmissionLevel level) const;
+  [[nodiscard]] std::optional<EdgePair> find_suggested_pair(const Setup& setup, PathQuery query) const;
   [[nodiscard]] std::optional<EdgePair> search_pair(const Setup& setup, const PathQuery& query) const;
   [[nodiscard]] std::optional<EdgeList> search_counterpart(const Setup& setup, const PathQuery& query,
                                                            const EdgeList& kept_edges) const;

@@ -37,7 +37,8 @@ std::optional<SelectedPath> PathSelector::select_pair(const Setup& setup, Admiss
   TunnelQuery query(*this, setup);
   query.level = setup.is_optional() ? query.level : level;
   query.honors_avoided = ted_.has_avoided_edges();
-  std::optional<EdgePair> pair = search_pair(setup, query);
+  std::optional<EdgePair> pair = find_suggested_pair(setup, query);
+  pair = pair ? std::move(pair) : search_pair(setup, query);
   if (!pair && std::exchange(query.honors_avoided, false) && !setup.is_optional()) {
     pair = search_pair(setup, query);
   }
@@ -56,6 +57,21 @@ std::optional<SelectedPath> PathSelector::select_pair(const Setup& setup, Admiss
   path.is_standby = keeps_active;
   path.standby_edges = keeps_active ? EdgeList() : std::move(pair->standby);
   return path;
+}
+
+// The database can be stale, so the link owners judge the first attempt.
+std::optional<PathSelector::EdgePair> PathSelector::find_suggested_pair(const Setup& setup,
+                                                                        PathQuery query) const {
+  if (setup.suggested_standby_route.empty()) {
+    return std::nullopt;
+  }
+  query.level = setup.trace.attempt_count == 0 ? AdmissionLevel::kIgnoreBandwidth : query.level;
+  EdgePair pair{ted_.resolve_route(table_.get_own_id(), setup.suggested_route),
+                ted_.resolve_route(table_.get_own_id(), setup.suggested_standby_route)};
+  const bool is_valid = !check_path(ted_.get_bandwidth(), query, pair.active) &&
+                        !check_path(ted_.get_bandwidth(), query, pair.standby) &&
+                        assess_diversity(ted_.get_graph(), pair.active, pair.standby) == Diversity::kNode;
+  return is_valid ? std::optional(std::move(pair)) : std::nullopt;
 }
 
 // If changing one path suffices, both change only in a reoptimization, or to preempt on fewer links.

@@ -62,7 +62,8 @@ struct SetupGoal {
   TimePoint deadline = kNever;           // For a move, the policy's timeout applies too.
   TimePoint arrival_time = kNever;       // Of a request, whose two times above count from here.
   TimePoint search_from = TimePoint::min();
-  Route suggested_route;  // Tried once, as soon as it is up and meets the constraints.
+  Route suggested_route;          // Tried once, as soon as it is up and meets the constraints.
+  Route suggested_standby_route;  // For a restore that needs a pair.
   RouteSource route_source = RouteSource::kOther;
   std::vector<LinkId> links_to_leave;  // For a move that link owners asked for.
   std::vector<LinkId> links_to_avoid;  // In both directions, because they are being removed.

@@ -23,6 +23,10 @@ SetupGoal make_request_goal(const Tunnel* tunnel, std::shared_ptr<const Demand> 
   goal.requires_free_path = restore && restore->requires_free_path.value_or(false);
   goal.moves_standby = goal.requires_free_path && restore->standby_path && tunnel != nullptr &&
                        tunnel->find_standby() != nullptr;
+  if (goal.moves_standby && restore->standby_path->size() <= kMaxHopCount) {
+    std::ranges::transform(*restore->standby_path, std::back_inserter(goal.suggested_standby_route),
+                           make_link_id);
+  }
   if (restore && !restore->path.empty()) {
     std::ranges::transform(restore->path, std::back_inserter(goal.suggested_route), make_link_id);
   } else if (tunnel != nullptr && tunnel->active &&

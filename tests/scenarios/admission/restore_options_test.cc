@@ -43,6 +43,18 @@ TEST_F(RestoreWrites, WriteThatRequiresAFreePathKeepsTheStandby) {
               ElementsAre("ac", "cd"));
 }
 
+TEST_F(RestoreWrites, WriteThatKeepsTheStandbyTriesItsTwoPathsFirst) {
+  start_network({{"ad"}, {"ad2"}, {"ad3", 1000, 30}, {"ad4", 1000, 40}});
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100, .protection = Protection::kStandby});
+
+  const TunnelView view = get_tunnel_result(restore_tunnel(protected_spec_, {.path = {"ad4"},
+                                                                             .standby_path = LinkNames{"ad3"},
+                                                                             .requires_free_path = true}))
+                              .tunnel;
+  EXPECT_THAT(view.path, ElementsAre("ad4"));
+  EXPECT_THAT(view.standby_path, ElementsAre("ad3"));
+}
+
 TEST_F(RestoreWrites, HeldTunnelReturnsToTheNamedPathByItself) {
   start_network(make_diamond());
   add_tunnel("a/t", plain_spec_);
