@@ -105,6 +105,18 @@ def test_a_router_is_added_on_its_own_host_last(create_lab, tmp_path, router_cou
     labs["h0"].run("check", "--wait", "--redundant")
 
 
+def test_replicas_that_later_hosts_have_yet_to_start_are_postponed(create_lab, tmp_path):
+    labs = start_shares(create_lab, write_plain_hosts_file(tmp_path, 4), make_topology([make_link("r0", "r1")]), HOSTS)
+    for lab in labs.values():
+        result = lab.run("lab", "apply", lab.write_topology(make_ring()))
+        labs["h0"].add_tunnel("r0", f"after-{lab.directory.name}", "r1", 100)
+        assert ("run `lab apply` here again" in result.stderr) == (lab in (labs["h0"], labs["h1"]))
+    for lab in (labs["h0"], labs["h1"]):
+        lab.run("lab", "apply", lab.write_topology(make_ring()))
+    assert len(labs["h0"].fetch("r0", "status")["replicas"]) == 3
+    labs["h0"].run("check", "--wait", "--redundant")
+
+
 def test_a_router_is_removed_on_its_own_host_first(create_lab, tmp_path):
     def make_sited_ring(indexes):
         names = [f"r{index}" for index in indexes]

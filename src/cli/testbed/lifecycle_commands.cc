@@ -124,6 +124,12 @@ ExitStatus run_apply(Application& application, const LifecycleOptions& options) 
     if (options.accepts_data_loss) {
       erase_removed_logs(application, lab.plan, result.removed_routers);
     }
+    for (const std::string& owner : result.postponed_owners) {
+      print_error_line(
+          fmt::format("pomona: {} keeps its replicas, since other hosts have yet to start the new ones; then "
+                      "run `lab apply` here again",
+                      owner));
+    }
     return print_result(application,
                         {{"added", result.added_routers.size()},
                          {"changed", result.changed_routers.size()},

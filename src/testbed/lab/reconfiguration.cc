@@ -184,7 +184,9 @@ ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology, ChangeC
     roll_back(transition, lab, difference);
     return {.refusals = std::move(refusals)};
   }
-  replace_replicas(transition, difference.replicas);
+  ReplicaTargets replicas = difference.replicas;
+  std::vector<std::string> postponed_owners = postpone_unstarted_replicas(transition, next, replicas);
+  replace_replicas(transition, std::move(replicas));
   wait_for_remote_owners(lab, next);
   const std::vector<std::string> removed_routers = list_names(difference.removed);
   // If this process is killed now, the next call starts them again, and can then go to either topology.
@@ -197,7 +199,8 @@ ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology, ChangeC
   }
   write_cuts(lab.directory, faults.list_link_actions());
   wait_until_ready(next, list_startable_routers(next, difference.added));
-  return {list_names(difference.added), list_names(difference.changed), removed_routers};
+  return {list_names(difference.added), list_names(difference.changed), removed_routers,
+          std::move(postponed_owners)};
 }
 
 }  // namespace pomona

@@ -9,6 +9,7 @@ struct ReconfigurationResult {
   std::vector<std::string> added_routers;
   std::vector<std::string> changed_routers;
   std::vector<std::string> removed_routers;
+  std::vector<std::string> postponed_owners;  // They keep their replicas until the next call.
   std::vector<ReloadRefusal> refusals;  // If there is one, every router is back at the previous topology.
 };
 

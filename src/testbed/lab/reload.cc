@@ -58,6 +58,11 @@ RouterConfig advance_replicas(RouterConfig config, const std::map<std::string, E
   return config;
 }
 
+bool awaits_remote_start(const Lab& lab, ApiClient& client, const std::string& router) {
+  return lab.settings.joining_routers.contains(router) && !is_local_router(lab, router) &&
+         !client.call_router(router, make_ping_call());
+}
+
 // Returns whether all that the owner lacks of `target` is one new router that its own host has yet to start.
 // The owner completes that change by itself, and has its quorum meanwhile.
 bool awaits_only_remote_start(const Lab& lab, ApiClient& client, const StatusView& status,
@@ -67,8 +72,7 @@ bool awaits_only_remote_start(const Lab& lab, ApiClient& client, const StatusVie
   };
   const auto is_unstarted = [&](const ReplicaView& replica) {
     return !replica.is_connected && target.contains(replica.name) &&
-           lab.settings.joining_routers.contains(replica.name) && !is_local_router(lab, replica.name) &&
-           !client.call_router(replica.name, make_ping_call());
+           awaits_remote_start(lab, client, replica.name);
   };
   return std::cmp_equal(std::ranges::count_if(status.replicas, is_current), kReplicaCount - 1) &&
          std::ranges::any_of(status.replicas, is_unstarted);
@@ -179,6 +183,30 @@ void wait_for_remote_owners(const Lab& lab, const Lab& next) {
           owner, placement.host));
     }
   }
+}
+
+std::vector<std::string> postpone_unstarted_replicas(const Lab& lab, const Lab& next,
+                                                     ReplicaTargets& targets) {
+  const auto client = get_or_throw(ApiClient::create(lab.inventory));
+  const auto is_unstarted = [&](const auto& replica) {
+    return awaits_remote_start(lab, *client, replica.first);
+  };
+  const auto is_kept = [&](const std::string& replica) { return next.plan.routers.contains(replica); };
+  std::vector<std::string> owners;
+  std::erase_if(targets, [&](const auto& entry) {
+    const auto& [owner, target] = entry;
+    const auto unstarted_count = std::ranges::count_if(target, is_unstarted);
+    const RouterConfig config =
+        get_or_throw(read_router_config(lab.directory.get_router_files(owner).config));
+    const bool must_postpone = unstarted_count > 0 &&
+                               std::cmp_less(std::ssize(target) - unstarted_count, kReplicaCount - 1) &&
+                               std::ranges::all_of(config.settings.replicas, is_kept);
+    if (must_postpone) {
+      owners.push_back(owner);
+    }
+    return must_postpone;
+  });
+  return owners;
 }
 
 void replace_replicas(const Lab& lab, ReplicaTargets targets) {

@@ -23,6 +23,11 @@ void wait_until_ready(const Lab& lab, const std::vector<std::string>& routers);
 // By owner: the replicas that it is to have, with their addresses.
 using ReplicaTargets = std::map<std::string, std::map<std::string, Endpoint>>;
 
+// Removes from `targets`, and returns, each owner that would lose its quorum until other hosts start new
+// routers, and that can keep its present replicas in `next`.
+std::vector<std::string> postpone_unstarted_replicas(const Lab& lab, const Lab& next,
+                                                     ReplicaTargets& targets);
+
 // A router gives up only one replica at a time, so this takes a reload for each, and waits in between until
 // the new replicas have caught up. An owner's last step stays pending if it needs only one router that
 // another host has yet to start. It throws if a router refuses.
