@@ -67,6 +67,9 @@ NetworkModel keep_all_previous_paths(const ReportedNetwork& state, std::span<con
 
 bool OutcomeRecorder::record_run(HeadEndModel& head_ends) {
   const NetworkModel& model = head_ends.get_model();
+  if (head_ends.get_victims().size() > 1) {  // They race in more ways than the runs can try.
+    network_.has_exact_paths = network_.is_exact = false;
+  }
   if (!nominal_) {
     nominal_ = model;
     nominal_changes_ = head_ends.get_changed_tunnels();

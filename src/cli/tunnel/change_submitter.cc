@@ -231,7 +231,17 @@ class ChangeSubmitter {
   void repeat_mutual_pairs(bool holds_down) {
     const std::vector<std::pair<Submission, Submission>> pairs = list_mutual_pairs(holds_down);
     // A pair that has no paths must change nothing, and preempt nothing.
-    const std::vector<bool> has_paths = holds_down ? model_pairs(pairs) : preview_pairs(pairs);
+    std::vector<bool> has_paths = holds_down ? model_pairs(pairs) : preview_pairs(pairs);
+    const auto is_protected = [this](const auto& pair) {
+      return plan_.rows[pair.first.row_index].request.spec.protection == Protection::kStandby ||
+             plan_.rows[pair.second.row_index].request.spec.protection == Protection::kStandby;
+    };
+    if (!holds_down && std::ranges::any_of(pairs, is_protected)) {  // A preview has one path for each tunnel.
+      const std::vector<bool> has_all_paths = model_pairs(pairs);
+      for (std::size_t index = 0; index < pairs.size(); ++index) {
+        has_paths[index] = has_paths[index] && (has_all_paths[index] || !is_protected(pairs[index]));
+      }
+    }
     std::vector<std::vector<Submission>> waves;
     for (std::size_t index = 0, pair_count = 0; index < pairs.size(); ++index) {
       if (!has_paths[index]) {

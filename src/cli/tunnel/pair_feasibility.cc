@@ -33,8 +33,17 @@ std::vector<bool> check_pair_feasibility(const ReportedNetwork& network, std::sp
     }
     const Diversity diversity =
         std::max(first_view.spec.constraints.diversity, second_view.spec.constraints.diversity);
+    const auto fits_beside = [&](const ModelTunnel& request, ModelQuery& query, ModelQuery& partner_query) {
+      const std::span<const EdgeIndex> no_path;
+      const auto find_set = request.is_protected() ? find_protected_diverse_set : find_diverse_set;
+      return find_set(finder, view, query.get(), {&no_path, 1},
+                      [&](std::size_t /*index*/) { return PartnerQuery{partner_query.get()}; },
+                      {&diversity, 1})
+          .has_value();
+    };
     const bool has_pair =
-        find_diverse_pair(finder, view, first_query.get(), second_query.get(), diversity).has_value();
+        fits_beside(first_request, first_query, second_query) &&
+        (!second_request.is_protected() || fits_beside(second_request, second_query, first_query));
     for (const auto& [index, tunnel] : present_paths) {
       model.set_path(index, tunnel.edges, tunnel.standby_edges);
     }

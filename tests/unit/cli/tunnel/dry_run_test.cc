@@ -270,6 +270,10 @@ TEST(KnownSeedDryRuns, StillMissTheRefusalOfAMutualPair) {
                           "t10 was predicted to be ok");
 }
 
+TEST(KnownSeedDryRuns, AgreeOnAMutualPairWithAProtectedTunnel) {
+  EXPECT_EQ(RandomTableTrial(19'710'245, /*scale=*/1).run_trial().different_count, 0);
+}
+
 using RandomDryRuns = testing::TestWithParam<unsigned>;
 
 // POMONA_FIRST_SEED and POMONA_SEED_COUNT select other seeds, and POMONA_SCALE larger tables.

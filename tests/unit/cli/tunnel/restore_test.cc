@@ -288,6 +288,9 @@ class RandomRestoreTrial : public RandomNetwork<BackupRestores> {
     if (draw_chance(4)) {
       cut_link(links.back().name);
     }
+    if (seed_ % 5 == 1) {
+      set_drain({DrainKind::kLink, links[1].name}, true);
+    }
     std::uint32_t step_count = draw_number(50);
     const auto handle_step = [&] {
       if (step_count-- == 0) {
