@@ -65,3 +65,13 @@ def test_import_lists_the_cells_that_it_copies_to_the_reverse_direction(tmp_path
     result = run_pomona("topology", "import", path, "--output", tmp_path / "topology.json")
     assert "Empty cells of repeated columns" in result.stdout
     assert json.loads((tmp_path / "topology.json").read_text())["links"][0]["b_to_a"]["capacity_mbps"] == 400_000
+
+
+def test_empty_graphml_value_replaces_the_default(tmp_path):
+    path = tmp_path / "graph.graphml"
+    path.write_text("""<graphml><key id="g" for="edge" attr.name="admin_groups"><default>gold</default></key>
+        <graph edgedefault="undirected"><node id="a"/><node id="b"/><node id="c"/><edge source="a" target="b"/>
+        <edge source="b" target="c"><data key="g"/></edge></graph></graphml>""")
+    run_pomona("topology", "import", path, "--output", tmp_path / "topology.json")
+    links = json.loads((tmp_path / "topology.json").read_text())["links"]
+    assert [link["admin_groups"] for link in links] == [["gold"], []]

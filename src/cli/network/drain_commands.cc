@@ -89,6 +89,13 @@ bool submit_drain(Application& application, const SetDrain& command, const Drain
   return !query_routers(application, scope.routers, make_command_call(command), unanswered).empty();
 }
 
+// For a change that no router has confirmed.
+bool may_take_effect(const DrainScope& scope, const RouterErrors& unanswered) {
+  return std::ranges::any_of(scope.routers, [&](const std::string& router) {
+    return unanswered.contains(router) && is_outcome_unknown(unanswered.at(router).code);
+  });
+}
+
 void print_preview(const Json& document, std::string_view inexact_note) {
   print_scope(document, "Dry run for");
   print_table_unless_empty(document["tunnels"], {{"HEAD-END", "/head_end"},
@@ -168,7 +175,10 @@ ExitStatus drain_element(Application& application, const DrainOptions& options) 
                                : DrainObstacles());
   const ExitStatus status = print_answers(application, document, unanswered, [&](const Json& /*document*/) {
     const std::string_view progress = tunnels.empty() && unanswered.empty() ? "Drained" : "Draining";
-    print_scope(document, is_saved ? progress : "Did not drain");
+    const std::string_view failure = may_take_effect(scope, unanswered)
+                                         ? "The outcome is unknown, so repeat the drain of"
+                                         : "Did not drain";
+    print_scope(document, is_saved ? progress : failure);
     if (has_failed_wait) {
       print_line("\nThese tunnels could not leave:");
       print_table(document["tunnels"], {{"HEAD-END", "/head_end"},
@@ -202,6 +212,7 @@ ExitStatus undrain_element(Application& application, const DrainOptions& options
   }
   Json document = describe_scope(options, scope);
   document["was_drained"] = !saved_at.empty();
+  document["cleared"] = is_cleared;
   Json& other_drains = document["other_drains"] = Json::array();
   for (const auto& [other, routers] : saved.routers_by_drain) {
     if (other != drain && std::ranges::find_first_of(routers, scope.routers) != routers.end()) {
@@ -211,8 +222,12 @@ ExitStatus undrain_element(Application& application, const DrainOptions& options
   return print_answers(application, document, unanswered, [&](const Json& /*document*/) {
     if (saved_at.empty() && unanswered.empty() && !has_unread_router) {
       print_scope(document, "No drain is saved for");
+    } else if (is_cleared) {
+      print_scope(document, unanswered.empty() ? "Undrained" : "At the routers that answered, undrained");
     } else {
-      print_scope(document, is_cleared && unanswered.empty() ? "Undrained" : "Did not undrain");
+      print_scope(document, !options.is_dry_run && may_take_effect(scope, unanswered)
+                                ? "The outcome is unknown, so repeat the undrain of"
+                                : "Did not undrain");
     }
     print_table_unless_empty(other_drains, {{"STILL DRAINED AT THESE ROUTERS", "/kind"}, {"NAME", "/name"}});
   });

@@ -67,7 +67,7 @@ ExitStatus show_status(Application& application, const std::string& router) {
   if (!router.empty()) {
     const StatusView status = require_value(application.get_client().call_router(router, make_status_call()));
     print_document(application.get_options().is_json, encode_json(status), print_router_status);
-    return ExitStatus::kDone;
+    return status.is_ready ? ExitStatus::kDone : ExitStatus::kFailed;
   }
   RouterErrors unanswered;
   Json routers = Json::array();

@@ -65,7 +65,7 @@ TunnelSpec sort_unordered_lists(TunnelSpec spec) {
 
 // A customer's circuit may happen to have the same name. The PUT is conditional on what this has read.
 Addition prepare_addition(Application& application, const AddOptions& options, TunnelName tunnel,
-                          TunnelSpec spec) {
+                          TunnelSpec spec, bool is_reverse = false) {
   if (const std::optional<std::string> error = find_spec_error(tunnel.head_end, tunnel.name, spec)) {
     throw CliError(ExitStatus::kUsage, *error);
   }
@@ -73,6 +73,9 @@ Addition prepare_addition(Application& application, const AddOptions& options, T
       application.get_client().call_router(tunnel.head_end, make_tunnel_call(tunnel.name));
   if (!previous && previous.error().code == ErrorCode::kNotFound) {
     return {std::move(tunnel), std::move(spec)};
+  }
+  if (is_reverse) {  // No option sets them.
+    spec.prefixes = require_value(previous).spec.prefixes;
   }
   if (sort_unordered_lists(require_value(previous).spec) == sort_unordered_lists(spec)) {
     spec = previous->spec;
@@ -147,13 +150,27 @@ Reply roll_back_addition(Application& application, const Addition& forward, std:
 // so at least one of them notices, and adds the forward direction again.
 std::vector<Json> add_both_directions(Application& application, const AddOptions& options, Addition& forward,
                                       Addition& reverse) {
+  // A rollback cannot undo a preemption.
+  if (forward.spec.priority < kLowestPriority && !is_repeat(forward) && !is_repeat(reverse)) {
+    if (Reply preview = submit_command(application, reverse.tunnel.head_end,
+                                       PreviewTunnel{reverse.tunnel.name, reverse.spec});
+        !preview && preview.error().code == ErrorCode::kRefused) {
+      preview.error().message =
+          "the reverse direction failed: " + preview.error().message + "; nothing was changed";
+      throw CliError(preview.error());
+    }
+  }
   CommandResult forward_result = require_write_result(submit_addition(application, forward));
   Reply reverse_reply = submit_addition(application, reverse);
   const bool may_be_rolled_back = !reverse_reply || is_repeat(forward);
   if (!reverse_reply) {
-    const std::uint64_t revision = std::get<TunnelResult>(forward_result).tunnel.revision;
-    reverse_reply =
-        require_value(roll_back_addition(application, forward, revision, reverse, reverse_reply.error()));
+    const TunnelResult& result = std::get<TunnelResult>(forward_result);
+    for (const TunnelName& victim : result.victims) {
+      print_error_line(
+          fmt::format("pomona: the forward direction has preempted {}/{}", victim.head_end, victim.name));
+    }
+    reverse_reply = require_value(
+        roll_back_addition(application, forward, result.tunnel.revision, reverse, reverse_reply.error()));
   }
   if (may_be_rolled_back) {
     try {
@@ -177,7 +194,7 @@ ExitStatus add_tunnel(Application& application, const AddOptions& options) {
   require_known_names(application, tunnel.head_end, spec.constraints);
   if (options.is_bidirectional) {
     additions.push_back(prepare_addition(application, options, {spec.tail_end, tunnel.name},
-                                         reverse_tunnel_spec(tunnel.head_end, spec)));
+                                         reverse_tunnel_spec(tunnel.head_end, spec), /*is_reverse=*/true));
   }
   if (options.is_dry_run) {
     std::vector<TunnelView> views;

@@ -26,9 +26,14 @@ std::string read_text(const pugi::xml_node& element) {
 
 SourceElement read_element(const pugi::xml_node& node, const Keys& keys, std::string location) {
   SourceElement element(std::move(location));
+  std::set<std::string_view> given_keys;
+  for (const pugi::xml_node& data : node.children("data")) {
+    given_keys.insert(data.attribute("key").value());
+  }
   for (const auto& [id, key] : keys) {
     const std::string_view domain = key.attribute("for").as_string("all");
-    if (domain == "all" || domain == node.name()) {
+    // Even an empty <data> replaces the default.
+    if ((domain == "all" || domain == node.name()) && !given_keys.contains(id)) {
       element.set_attribute(key.attribute("attr.name").value(), read_text(key.child("default")));
     }
   }
