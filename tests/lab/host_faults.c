@@ -10,6 +10,12 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+static int has_taken_over;
+
+__attribute__((constructor)) static void detect_restart(void) {
+  has_taken_over = getenv("POMONA_HANDOVER_DESCRIPTOR") != NULL;
+}
+
 static int has_fault(const char* name) {
   char path[4096];
   snprintf(path, sizeof path, "%s/%s", getenv("FAULT_DIRECTORY"), name);
@@ -46,6 +52,18 @@ int fdatasync(int descriptor) {
   return (int)syscall(SYS_fdatasync, descriptor);
 }
 
+// The router locks its data directory directly after it has read its handover. A rehearsal locks a copy.
+int flock(int descriptor, int operation) {
+  const int is_rehearsal = strstr(read_descriptor_path(descriptor), "rehearsal") != NULL;
+  char path[4096];
+  snprintf(path, sizeof path, "%s/crash_at_start", getenv("FAULT_DIRECTORY"));
+  if (!is_rehearsal && unlink(path) == 0) {
+    abort();
+  }
+  usleep(has_fault("slow_start") ? 1500000 : 0);
+  return (int)syscall(SYS_flock, descriptor, operation);
+}
+
 // Each query of records opens their file.
 int open64(const char* path, int flags, mode_t mode) {
   if (strstr(path, "outages.db")) {
@@ -73,6 +91,9 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
 int getaddrinfo(const char* name, const char* service, const struct addrinfo* hints, struct addrinfo** result) {
   if (strcmp(name, "127.0.0.1") != 0) {
     wait_for_recovery("silent_dns");
+    if (has_taken_over && !(hints->ai_flags & AI_NUMERICHOST)) {
+      wait_for_recovery("silent_dns_after_restart");
+    }
     usleep(has_fault("slow_dns") ? 500000 : 0);
   }
   __typeof__(getaddrinfo)* resolve_name = dlsym(RTLD_NEXT, "getaddrinfo");

@@ -78,6 +78,46 @@ def test_a_slow_disk_interrupts_no_tunnel(create_lab, tmp_path):
     assert lab.run_json("outages")["outages"] == []
 
 
+@pytest.mark.parametrize("fault, message", [("slow_start", "would be silent"), ("crash_at_start", "SIGABRT")])
+def test_a_slow_or_crashing_start_interrupts_no_tunnel(create_lab, tmp_path, fault, message):
+    lab = create_lab()
+    lab.start(make_ring(), env=make_fault_environment(tmp_path))
+    lab.add_tunnel("r0", "video", "r1", 1000)
+    paths = list_paths(lab)
+    (tmp_path / fault).touch()
+    assert message in lab.run("router", "restart", "r1", expected_status=1).stderr
+    lab.run("check", "--wait", "--all-up", "--redundant")
+    assert list_paths(lab) == paths and lab.run_json("outages")["outages"] == []
+
+
+def test_a_silent_name_server_delays_no_reconnection(create_lab, tmp_path):
+    lab = create_lab()
+    lab.start(make_ring(), env=make_fault_environment(tmp_path))
+    lab.add_tunnel("r0", "video", "r1", 1000)
+    paths = list_paths(lab)
+    replace_in_file(lab.get_config_path("r0"), r'address = "127.0.0.1', 'address = "router.test')
+    assert lab.call_api("r0", "POST", "/v1/reload")[0] < 300
+    (tmp_path / "silent_dns_after_restart").touch()
+    lab.run("router", "restart", "r0", "--timeout", "10")
+    assert list_paths(lab) == paths and lab.run_json("outages")["outages"] == []
+
+
+def test_a_corrupt_database_is_refused(ring):
+    request = {"tail_end": "r1", "bandwidth_mbps": 1, "description": "marker-of-a-saved-row"}
+    assert ring.call_api("r0", "PUT", "/v1/tunnels/video", request)[0] == 201
+    ring.run("router", "restart", "r0")  # Its first write moves the row from the write-ahead log to the file.
+    boot_ids = list_boot_ids(ring)
+    path = ring.get_config_path("r0").with_name("data") / "state.db"
+    with open(path, "r+b") as file:
+        for match in re.finditer(b"marker-of-a-saved-row", path.read_bytes()):
+            file.seek(match.start())
+            file.write(b"M")
+    with open(path.with_name("state.db-wal"), "r+b") as file:
+        file.write(b"no header")
+    assert f"cannot read {path}" in ring.run("router", "restart", "r0", expected_status=1).stderr
+    assert list_boot_ids(ring) == boot_ids and not path.with_name("rehearsal").exists()
+
+
 def test_a_running_query_gets_503_and_delays_nothing(create_lab, tmp_path):
     lab = create_lab()
     lab.start(make_ring(), env=make_fault_environment(tmp_path))
@@ -94,6 +134,16 @@ def test_a_running_query_gets_503_and_delays_nothing(create_lab, tmp_path):
             (tmp_path / "stalled_query").unlink()
         assert query.result()[0] == 503
     assert list_paths(lab) == paths and lab.run_json("outages")["outages"] == []
+
+
+def test_reads_during_a_restart_are_answered_or_postponed(create_lab, tmp_path):
+    lab = create_lab(make_ring())
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        restarts = executor.submit(lambda: [lab.run("router", "restart", "r0") for _ in range(10)])
+        reads = [executor.submit(lambda read=read: [read() for _ in iter(restarts.done, True)])
+                 for read in (lambda: lab.run("export", tmp_path / "backup", "--replace"),
+                              lambda: lab.run("drain", "list"))]
+    assert restarts.result() and all(read.result() for read in reads)
 
 
 def test_an_interrupted_run_can_be_repeated(ring):
@@ -127,7 +177,26 @@ def test_a_cut_stays_in_force_and_a_changed_metric_applies(ring):
     assert ring.fetch_link("r0", "r0_r1")["state"] == "down"
 
 
+def test_a_changed_metric_moves_the_routers_own_tunnel(ring):
+    ring.add_tunnel("r0", "video", "r2", 1000)
+    idle_link = "r3_r0" if "r0_r1" in ring.fetch("r0", "tunnels/video")["path"] else "r0_r1"
+    path = ring.get_config_path("r0")
+    replace_in_file(path, f'metric = 10\n(name = "{idle_link}")', r"metric = 1\n\1")
+    ring.run("router", "restart", "r0")
+    wait_until(lambda: idle_link in ring.fetch("r0", "tunnels/video")["path"])
+
+
+def test_a_load_from_the_api_outlasts_that_of_the_unchanged_file(ring):
+    replace_in_file(ring.get_config_path("r0"), r'(name = "r0_r1")', r"load_mbps = 100\n\1")
+    assert ring.call_api("r0", "POST", "/v1/reload")[0] < 300
+    assert ring.call_api("r0", "PUT", "/v1/links/r0_r1/load", {"load_mbps": 200})[0] < 300
+    ring.run("router", "restart", "r0")
+    assert ring.fetch_link("r0", "r0_r1")["load_mbps"] == 200
+
+
 @pytest.mark.parametrize("old_text, new_text, message", [
+    ("metric = 10\n", "metric = 11\n", "carries tunnels, but the configuration changes its metric"),
+    ('network_id = "', 'network_id = "other', "a reload would refuse the file"),
     ("name =", "name ==", "pomonad.toml"),
     ("reservable_mbps = 10000", "reservable_mbps = 10", "reserved, but its reservable_mbps is 10"),
     ('name = "r0_r1"', 'name = "other"', "r0_r1 to r1 carries tunnels"),
@@ -193,6 +262,17 @@ def test_restarts_on_links_of_150_ms_interrupt_no_tunnel(create_lab):
     assert list_paths(lab) == paths and lab.run_json("outages")["outages"] == []
 
 
+def test_a_tls_group_that_no_trial_can_test_is_refused(create_lab):
+    lab = create_lab(make_ring(8))
+    path = lab.get_config_path("r7")
+    replace_in_file(path, r'(\[\[links]]\naddress = "127.0.0).1', r"\1.2")
+    replicas = [replica["name"] for replica in lab.fetch("r7", "status")["replicas"]]
+    for router in ["r7", *replicas]:
+        replace_in_file(lab.get_config_path(router), "X25519", "P-256")
+        assert lab.call_api(router, "POST", "/v1/reload")[0] < 300
+    assert "still uses X25519" in lab.run("router", "restart", "r7", expected_status=1).stderr
+
+
 def test_a_tls_group_that_all_routers_have_reloaded_permits_a_restart(ring):
     ring.add_tunnel("r0", "video", "r2", 1000)
     paths = list_paths(ring)
@@ -251,6 +331,7 @@ def test_the_service_manager_sees_one_process_that_runs_the_new_program(installe
     new_program = shutil.copy(POMONAD, installed.program.with_name("new-pomonad"))
     installed.program.unlink()
     installed.program.symlink_to(new_program)
+    wait_until(lambda: installed.call("GET", "/v1/outages")[0] == 200)  # The outage file is open from then on.
     descriptor_count = len(os.listdir(f"/proc/{installed.process.pid}/fd"))
     for _ in range(3):
         installed.restart(expected_status=0)
@@ -281,6 +362,16 @@ def test_a_start_that_fails_returns_to_the_previous_program(installed, script, m
     wait_until(lambda: installed.call("GET", "/v1/status")[1]["ready"])
     assert installed.get_path_change_time() == changed
     assert "event=restart_failed" in installed.read_log()
+
+
+def test_the_previous_program_remembers_a_refused_file(installed):
+    text = installed.config_file.read_text()
+    installed.config_file.write_text(text + "broken")
+    assert installed.call("POST", "/v1/reload")[0] == 400
+    installed.config_file.write_text(text)
+    installed.install_script(f'[ -z "$3" ] && echo broken >> "$2"\nexec {POMONAD} "$@"')
+    installed.restart(expected_status=1)
+    assert installed.call("GET", "/v1/status")[1]["configuration_error"]
 
 
 def test_a_start_that_outlasts_the_adjacency_is_an_outage_from_the_handover(installed):

@@ -15,3 +15,15 @@ foreach(source ${sources})
   endif()
   target_sources(${group}_scenario_test PRIVATE ${source})
 endforeach()
+
+set(handover_descriptors ${CMAKE_CURRENT_BINARY_DIR}/handover_descriptors.pb)
+set(handover_schema ${PROJECT_SOURCE_DIR}/src/core/wire/handover.proto)
+add_custom_command(
+  OUTPUT ${handover_descriptors}
+  COMMAND protobuf::protoc --proto_path=${PROJECT_SOURCE_DIR}/src --include_imports -o ${handover_descriptors} ${handover_schema}
+  DEPENDS ${handover_schema} ${PROJECT_SOURCE_DIR}/src/core/wire/signaling.proto)
+target_sources(handover_scenario_test PRIVATE ${handover_descriptors})
+target_compile_definitions(handover_scenario_test PRIVATE POMONA_HANDOVER_DESCRIPTORS="${handover_descriptors}")
+# The full protobuf library, which has reflection, comes first: it contains the lite library that `wire` links.
+get_target_property(libraries handover_scenario_test LINK_LIBRARIES)
+set_target_properties(handover_scenario_test PROPERTIES LINK_LIBRARIES "protobuf::libprotobuf;api;${libraries}")

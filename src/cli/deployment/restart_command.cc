@@ -107,6 +107,8 @@ class RouterRestart {
     } else if (!status.restart_error.empty() || status.boot_id == old_status_->boot_id) {
       error_ = "it still runs its previous program: " +
                (status.restart_error.empty() ? awaited_ : status.restart_error);
+    } else if (!status.configuration_error.empty()) {
+      error_ = "it has restarted, but has refused its file: " + status.configuration_error;
     } else if (!status.is_ready) {
       awaited_ = status.not_ready_reason;
     } else if (std::ranges::all_of(old_status_->replicas, [&](const ReplicaView& old) {

@@ -93,8 +93,13 @@ SavedDrains query_saved_drains(Application& application) {
   SavedDrains saved;
   saved.statuses =
       query_routers(application, select_routers(application), make_status_call(), saved.unread_routers);
-  for (const auto& [router, status] : saved.statuses) {
-    if (!status.is_ready) {
+  for (auto& [router, status] : saved.statuses) {
+    if (!status.is_ready && status.is_restarting) {
+      // The client repeats this call until the router is ready.
+      auto answers = query_routers(application, {router}, make_drains_call(), saved.unread_routers);
+      status.is_ready = answers.contains(router);
+      status.drains = std::move(answers[router]);
+    } else if (!status.is_ready) {
       saved.unread_routers.emplace(router, CommandError{ErrorCode::kNotReady, status.not_ready_reason});
     }
     for (const Drain& drain : status.drains) {

@@ -143,7 +143,10 @@ class Adjacency {
   [[nodiscard]] const std::optional<RetainedAdjacency>& get_retained() const { return retained_; }
   void set_retained(std::optional<RetainedAdjacency> retained) { retained_ = retained; }
   // Takes on what the previous process has advertised of the link.
-  void import_measurements(Duration measured_delay, TimePoint stable_time);
+  void import_measurements(Duration measured_delay, const FlapDamper::State& damper);
+  [[nodiscard]] const FlapDamper& get_damper() const { return damper_; }
+  // Whether the link is up, and carries no UDP.
+  [[nodiscard]] bool lacks_datagrams() const;
 
  private:
   enum class DatagramNeed : std::uint8_t { kNone, kKeepalive, kPoll, kAgeRequest };

@@ -22,10 +22,10 @@ bool Adjacency::is_resumption_refused() const {
 }
 
 RetainedAdjacency Adjacency::export_adjacency(TimePoint now) const {
-  constexpr int kRoundTripCount = 4;  // The end of the old connection, TCP, TLS and the hello.
   return {.id = compute_id(),
           .nonce = connection_->nonce + RetainedAdjacency::kNonceShift,
-          .deadline = now + kRestartTimeout + kRoundTripCount * get_timing().round_trip};
+          .deadline = now + get_retention_time(get_timing().round_trip),
+          .echo_time = get_last_echo_time()};
 }
 
 void Adjacency::suspend_connection(TimePoint now) {
@@ -36,9 +36,14 @@ void Adjacency::suspend_connection(TimePoint now) {
   connection_.reset();
 }
 
-void Adjacency::import_measurements(Duration measured_delay, TimePoint stable_time) {
+void Adjacency::import_measurements(Duration measured_delay, const FlapDamper::State& damper) {
   delay_monitor_.set_measured_delay(measured_delay);
-  damper_.set_stable_time(stable_time);
+  damper_.set_state(damper);
+}
+
+bool Adjacency::lacks_datagrams() const {
+  return is_up() &&
+         (connection_->datagrams.get_received_number() == 0 || connection_->datagrams.is_blocked());
 }
 
 // The pacer has no budget for signaling while a fragment of it is unsent.

@@ -302,6 +302,9 @@ void AdjacencyTable::release_connection(Adjacency& adjacency, std::string_view c
 
 void AdjacencyTable::report_loss(const Adjacency& adjacency, std::string_view cause) {
   ++loss_count_;
+  const std::optional<RetainedAdjacency>& retained = adjacency.get_retained();
+  losses_.record_loss(adjacency.get_link(), retained ? retained->echo_time : adjacency.get_last_echo_time(),
+                      context_.now);
   changes_.push_back({.link = adjacency.get_link(),
                       .is_up = false,
                       .is_silent = adjacency.get_expiry() <= context_.now.monotonic});
@@ -310,9 +313,6 @@ void AdjacencyTable::report_loss(const Adjacency& adjacency, std::string_view ca
 }
 
 void AdjacencyTable::end_connection(Adjacency& adjacency, std::string_view cause) {
-  if (adjacency.is_up()) {
-    losses_.record_loss(adjacency.get_link(), adjacency.get_last_echo_time(), context_.now);
-  }
   if (adjacency.get_id() != 0) {
     report_loss(adjacency, cause);
     adjacency.set_retained(std::nullopt);

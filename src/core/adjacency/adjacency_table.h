@@ -33,6 +33,7 @@ class AdjacencyTable {
   void set_thread_lease(Adjacency& adjacency, const ThreadLease& lease);
 
   // Starts the process with the adjacency of `link` retained.
+  [[nodiscard]] LinkLossLog& get_loss_log() { return losses_; }
   void import_adjacency(LinkId link, const RetainedAdjacency& retained);
 
   void expire_leases();

@@ -18,30 +18,34 @@ class FlapDamper {
   static constexpr double kUnstablePenalty = 2.5;
   static constexpr double kStablePenalty = kUnstablePenalty / 2;
 
+  struct State {
+    Duration delay{};  // Of the link-up after the last loss.
+    TimePoint last_loss_time = TimePoint::min();
+    DecayingPenalty penalty;
+    TimePoint stable_time = TimePoint::min();
+  };
+
   // An isolated loss adds no delay. Each further one within kFlapResetInterval of the last doubles it.
   void record_loss(TimePoint now) {
-    delay_ = now < resets_at_ ? std::clamp(2 * delay_, kFirstFlapDelay, kMaxConvergenceStep) : Duration{};
-    released_at_ = now + delay_;
-    resets_at_ = now + kFlapResetInterval;
-    penalty_.add_event(now);
-    const bool is_repeat = std::exchange(last_loss_at_, now) + kRepeatInterval > now;
-    if (is_repeat || now < stable_at_ || penalty_.get_value(now) > kUnstablePenalty) {
-      stable_at_ = penalty_.get_decay_time(kStablePenalty);
+    const TimePoint last_loss_time = std::exchange(state_.last_loss_time, now);
+    state_.delay = now < last_loss_time + kFlapResetInterval
+                       ? std::clamp(2 * state_.delay, kFirstFlapDelay, kMaxConvergenceStep)
+                       : Duration{};
+    state_.penalty.add_event(now);
+    if (now < last_loss_time + kRepeatInterval || now < state_.stable_time ||
+        state_.penalty.get_value(now) > kUnstablePenalty) {
+      state_.stable_time = state_.penalty.get_decay_time(kStablePenalty);
     }
   }
 
-  [[nodiscard]] TimePoint get_release_time() const { return released_at_; }
+  [[nodiscard]] TimePoint get_release_time() const { return state_.last_loss_time + state_.delay; }
   // The link is unstable before this time.
-  [[nodiscard]] TimePoint get_stable_time() const { return stable_at_; }
-  void set_stable_time(TimePoint time) { stable_at_ = time; }
+  [[nodiscard]] TimePoint get_stable_time() const { return state_.stable_time; }
+  [[nodiscard]] const State& get_state() const { return state_; }
+  void set_state(const State& state) { state_ = state; }
 
  private:
-  Duration delay_{};
-  TimePoint released_at_ = TimePoint::min();
-  TimePoint resets_at_ = TimePoint::min();
-  TimePoint last_loss_at_ = TimePoint::min();
-  DecayingPenalty penalty_;
-  TimePoint stable_at_ = TimePoint::min();
+  State state_;
 };
 
 }  // namespace pomona

@@ -28,6 +28,7 @@ class LinkLossLog {
   }
 
   [[nodiscard]] const std::vector<LinkLoss>& get_recent_losses() const { return losses_; }
+  void import_loss(const LinkLoss& loss) { losses_.push_back(loss); }
 
  private:
   // A head-end reads a loss within 7 s of it.

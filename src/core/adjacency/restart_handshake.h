@@ -12,6 +12,13 @@ namespace pomona {
 // A restart becomes a failure if the adjacency has not resumed within this time and four round trips.
 inline constexpr Duration kRestartTimeout = std::chrono::seconds(2);
 
+// The end of the old connection, TCP, TLS and the hello.
+inline constexpr int kResumptionRoundTripCount = 4;
+
+inline Duration get_retention_time(Duration round_trip) {
+  return kRestartTimeout + kResumptionRoundTripCount * round_trip;
+}
+
 // An adjacency that is up, and waits for its next connection.
 struct RetainedAdjacency {
   // The ID is the sum of the two ends' nonces. The restarted end adds this to its old nonce, and the peer
@@ -21,6 +28,7 @@ struct RetainedAdjacency {
   std::uint64_t id = 0;
   std::uint64_t nonce = 0;  // For the next connection.
   TimePoint deadline;
+  TimePoint echo_time;       // The link has worked in both directions at or after it.
   bool is_imported = false;  // It is this end that has restarted.
 };
 

@@ -19,7 +19,9 @@ class CongestionControl {
   [[nodiscard]] std::optional<Duration> get_load_age(LinkId link) const {
     return load_feed_.get_sample_age(link);
   }
-  [[nodiscard]] TimePoint get_load_expiry(LinkId link) const { return load_feed_.get_expiry(link); }
+  // For a restart.
+  [[nodiscard]] LoadFeed& get_load_feed() { return load_feed_; }
+  [[nodiscard]] CongestionRelief& get_relief() { return relief_; }
 
   // For each link of Ledger::take_changed_links().
   void handle_link_changed(LinkId link) { relief_.handle_link_changed(link); }

@@ -142,6 +142,24 @@ bool CongestionRelief::has_open_requests() const {
   });
 }
 
+ReliefState CongestionRelief::export_state(LinkId link) const {
+  ReliefState exported{load_levels_mbps_.contains(link) ? load_levels_mbps_.at(link) : 0};
+  if (const auto congested = congested_links_.find(link); congested != congested_links_.end()) {
+    const auto state = links_.find(link);
+    exported.retry_time = std::min({congested->second.retry_time, congested->second.early_retry_time,
+                                    state == links_.end() ? kNever : get_round_deadline(state->second)});
+  }
+  return exported;
+}
+
+void CongestionRelief::import_state(LinkId link, const ReliefState& state) {
+  load_levels_mbps_[link] = state.load_level_mbps;
+  update_excess(link);
+  if (const auto congested = congested_links_.find(link); congested != congested_links_.end()) {
+    congested->second.retry_time = std::min(congested->second.retry_time, state.retry_time);
+  }
+}
+
 void CongestionRelief::schedule_retry(LinkId link) {
   if (const auto congested = congested_links_.find(link); congested != congested_links_.end()) {
     congested->second.retry_time = context_.now.monotonic + kRetryInterval;

@@ -16,6 +16,12 @@ namespace pomona {
 // Leaves time for the last request to reach its head-end within 3 s of the trigger.
 inline constexpr Duration kMaxRoundDuration = std::chrono::milliseconds(2500);
 
+// What a restart keeps of the relief of one link. A round that is running begins again.
+struct ReliefState {
+  Mbps load_level_mbps = 0;
+  TimePoint retry_time = kNever;
+};
+
 class CongestionRelief {
  public:
   CongestionRelief(Context& context, const Ledger& ledger) : context_(context), ledger_(ledger) {}
@@ -35,6 +41,10 @@ class CongestionRelief {
   [[nodiscard]] TimePoint get_next_deadline() const;
   // The periodic round can start at any time in a quiet network, so it counts only after kMoveTimeout.
   [[nodiscard]] bool has_open_requests() const;
+
+  [[nodiscard]] ReliefState export_state(LinkId link) const;
+  // Follows the import of the load and the reservations.
+  void import_state(LinkId link, const ReliefState& state);
 
  private:
   enum class Trigger : std::uint8_t { kRetry, kNoise, kLoadStep, kExternalEvent, kReturnedLink };

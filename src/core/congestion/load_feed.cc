@@ -59,6 +59,12 @@ std::optional<Duration> LoadFeed::get_sample_age(LinkId link) const {
                                : std::optional(context_.now.monotonic - entry->second.sampled_at);
 }
 
+void LoadFeed::import_state(LinkId link, Mbps load_mbps, const LinkState& state) {
+  links_[link] = state;
+  ledger_.set_load(link, load_mbps, state.peak_mbps);
+  update_next_deadline();
+}
+
 void LoadFeed::remove_unknown_links() {
   std::erase_if(links_, [&](const auto& entry) { return ledger_.find_link(entry.first) == nullptr; });
   update_next_deadline();

@@ -12,6 +12,13 @@ namespace pomona {
 
 class LoadFeed {
  public:
+  struct LinkState {
+    TimePoint sampled_at;
+    TimePoint expiry = kNever;
+    Mbps peak_mbps = 0;
+    TimePoint peak_expiry = kNever;
+  };
+
   LoadFeed(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
 
   // Sets all loads, or none if one is invalid. Returns the links whose load changed.
@@ -24,19 +31,14 @@ class LoadFeed {
   [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }
   // The time since the feed last set the load of `link`, or nullopt if it never has.
   [[nodiscard]] std::optional<Duration> get_sample_age(LinkId link) const;
-  [[nodiscard]] TimePoint get_expiry(LinkId link) const {
-    return links_.contains(link) ? links_.at(link).expiry : kNever;
+  // Returns nullptr if the feed has never set the load of `link`.
+  [[nodiscard]] const LinkState* find_state(LinkId link) const {
+    return links_.contains(link) ? &links_.at(link) : nullptr;
   }
+  void import_state(LinkId link, Mbps load_mbps, const LinkState& state);
   [[nodiscard]] std::uint64_t get_expiration_count() const { return expiration_count_; }
 
  private:
-  struct LinkState {
-    TimePoint sampled_at;
-    TimePoint expiry = kNever;
-    Mbps peak_mbps = 0;
-    TimePoint peak_expiry = kNever;
-  };
-
   [[nodiscard]] std::optional<CommandError> find_error(const SetLoads& command) const;
   void expire_load(LinkId link, LinkState& state);
   void apply_load(LinkId link, LinkState& state, Mbps load_mbps);

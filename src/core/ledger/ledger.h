@@ -20,6 +20,9 @@ class Ledger {
   void set_admission_limit(LinkId link, Mbps limit_mbps);
   // Optional moves are admitted against `admission_load_mbps`, which is at least `load_mbps`.
   void set_load(LinkId link, Mbps load_mbps, Mbps admission_load_mbps);
+  void import_history(LinkId link, const LinkHistory& history) {
+    links_[get_index(link)].import_history(history);
+  }
 
   // Refuses with kInsufficientBandwidth, kCongested, or kLinkDown for an unknown link. A refusal changes
   // nothing. It also refuses a repeated LSP, a new LSP of a victim or of a claimant, and a tunnel

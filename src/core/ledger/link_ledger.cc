@@ -179,6 +179,25 @@ const TunnelName& LinkLedger::get_tunnel_name(TunnelId tunnel) const {
   return entries_.at(tunnel).name;
 }
 
+LinkHistory LinkLedger::export_history() const {
+  LinkHistory history{peak_reserved_mbps_};
+  for (const auto& [tunnel, entry] : entries_) {
+    if (entry.last_move) {
+      history.last_moves.emplace(tunnel, *entry.last_move);
+    }
+  }
+  return history;
+}
+
+void LinkLedger::import_history(const LinkHistory& history) {
+  peak_reserved_mbps_ = std::max(peak_reserved_mbps_, history.peak_reserved_mbps);
+  for (const auto& [tunnel, move] : history.last_moves) {
+    if (const auto entry = entries_.find(tunnel); entry != entries_.end()) {
+      entry->second.last_move = move;
+    }
+  }
+}
+
 std::optional<MoveRecord> LinkLedger::get_last_move(TunnelId tunnel) const {
   const auto found = entries_.find(tunnel);
   return found == entries_.end() ? std::nullopt : found->second.last_move;

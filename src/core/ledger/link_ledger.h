@@ -21,6 +21,12 @@
 
 namespace pomona {
 
+// What a link's reservations do not show, for a restart.
+struct LinkHistory {
+  Mbps peak_reserved_mbps = 0;
+  std::map<TunnelId, MoveRecord> last_moves;
+};
+
 class LinkLedger {
  public:
   LinkLedger(Context& context, const LinkSettings& settings);
@@ -68,6 +74,9 @@ class LinkLedger {
   // Requires a share or a claim of `tunnel`.
   [[nodiscard]] const TunnelName& get_tunnel_name(TunnelId tunnel) const;
   [[nodiscard]] std::optional<MoveRecord> get_last_move(TunnelId tunnel) const;
+  [[nodiscard]] LinkHistory export_history() const;
+  // Follows the import of the reservations.
+  void import_history(const LinkHistory& history);
   // Whether `tunnel` is the claimant or a victim of another claim than that of `claimant`.
   [[nodiscard]] bool is_in_other_claim(TunnelId tunnel, TunnelId claimant) const;
   // The number of victims that the claim of `claimant` has chosen, or 0 if it has no claim.

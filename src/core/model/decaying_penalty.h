@@ -13,6 +13,12 @@ class DecayingPenalty {
   static constexpr Duration kHalfLife = std::chrono::minutes(5);
   static constexpr double kMaxValue = 8;  // Bounds the time for which any threshold stays exceeded.
 
+  DecayingPenalty() = default;
+  // The penalty has `value` at `time`.
+  DecayingPenalty(double value, TimePoint time) : value_(value), updated_at_(time) {}
+
+  [[nodiscard]] TimePoint get_update_time() const { return updated_at_; }
+
   void add_event(TimePoint now) {
     value_ = std::min(get_value(now) + 1, kMaxValue);
     updated_at_ = now;

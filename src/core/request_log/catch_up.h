@@ -33,6 +33,11 @@ class CatchUp {
     advertised_replicas_[router] = replica_set_epoch;
   }
   void handle_topology_loaded() { is_topology_loaded_ = true; }
+  // The previous process was ready with the own copy, so the rounds store that state.
+  void resume_ready() {
+    mode_ = Mode::kReconfiguration;
+    last_store_epoch_ = own_copy_.get_header().position.epoch;
+  }
 
   [[nodiscard]] Mode get_mode() const { return mode_; }
   [[nodiscard]] bool is_ready() const { return mode_ == Mode::kReconfiguration; }

@@ -48,6 +48,12 @@ class LogOwner {
   bool store_accepted_replicas(const ReplicaNames& replicas);
   void reconfigure(const RouterSettings& settings);
 
+  // In request_log_handover.cc.
+  [[nodiscard]] bool is_changing_replicas() const;
+  [[nodiscard]] bool is_settled() const;
+  // The own copy holds exactly the committed entries.
+  void resume_ready();
+
  private:
   [[nodiscard]] CommandError make_not_ready(std::string_view cause) const;
   void advance_commit_index();

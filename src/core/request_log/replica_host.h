@@ -9,6 +9,10 @@
 
 namespace pomona {
 
+namespace wire {
+class Handover;
+}
+
 class ReplicaHost {
  public:
   ReplicaHost(Context& context, const RouterSettings& settings, const StoredState& stored_state);
@@ -27,6 +31,10 @@ class ReplicaHost {
   void erase_copy(RequestId request, const std::string& owner);
   void handle_storage_synced(std::uint64_t sequence);
   void handle_storage_failed();
+
+  // In request_log_handover.cc.
+  void export_copies(wire::Handover& handover) const;
+  void import_copies(const wire::Handover& handover);
 
  private:
   struct HostedCopy {

@@ -13,6 +13,10 @@
 
 namespace pomona {
 
+namespace wire {
+class Handover;
+}
+
 class LogOwner;
 class ReplicaHost;
 
@@ -112,6 +116,16 @@ class RequestLog {
   void recover_accepting_data_loss();
   // Erases this replica's copy of the log of `owner`, unless that is connected. Replies once it is durable.
   void erase_hosted_copy(RequestId request, const std::string& owner);
+
+  // In request_log_handover.cc. A process that takes over has forgotten no write, so unlike any other start
+  // it needs no catch-up, and its copies of other logs stay caught up.
+  [[nodiscard]] bool is_changing_replicas() const;
+  // Whether an epoch is established, and every entry that was appended is committed.
+  [[nodiscard]] bool is_settled() const;
+  // A handover must follow the sync of all writes.
+  void export_copies(wire::Handover& handover) const;
+  // Precedes all inputs. It ignores each copy whose stored state is not that of `handover`.
+  void import_copies(const wire::Handover& handover);
 
  private:
   [[nodiscard]] bool is_owned(const SessionId& session) const;

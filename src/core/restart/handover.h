@@ -13,26 +13,25 @@ namespace pomona {
 struct HandoverModules {
   Context& context;
   const RouterSettings& settings;
-  const Ledger& ledger;
+  Ledger& ledger;
   LinkState& link_state;
   Signaling& signaling;
-  const RequestLog& log;
+  RequestLog& log;
   HeadEnd& head_end;
   CongestionControl& congestion;
   ForwardingTable& forwarding;
 };
 
-// A sample has few of the hops and tunnels, and serves a rehearsal. The whole requires
-// RestartControl::is_ready().
-std::string export_handover(const HandoverModules& modules, bool is_sample);
+// Unless RestartControl::is_ready(), the result lacks the unfinished work, and serves only a rehearsal.
+std::string export_handover(const HandoverModules& modules);
 
 struct ImportCallbacks {
   std::function<void(LinkId)> handle_adjacency_up;
   std::function<void()> propagate_graph_changes;
 };
 
-// Requires modules that have had no input. Fails if `bytes` need a later release, or if the settings cannot
-// carry them. The modules are then unusable.
+// Requires modules that have had no input, and the settings of the exporting process. Fails if `bytes` need a
+// later release. The modules are then unusable.
 tl::expected<void, std::string> import_handover(const HandoverModules& modules, std::string_view bytes,
                                                 const ImportCallbacks& callbacks);
 

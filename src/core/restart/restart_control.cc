@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/adjacency/adjacency_table.h"
+#include "core/restart/takeover_check.h"
 
 namespace pomona {
 namespace {
@@ -18,8 +19,6 @@ constexpr Duration kRefreshInterval = milliseconds(250);
 constexpr Duration kAnnouncementTimeout = kForwarderTimeout + milliseconds(200);
 // After a withdrawn announcement. It separates two neighbors that have announced together.
 constexpr Duration kMaxAnnouncementBackoff = milliseconds(200);
-// What kMaxEvidenceAge leaves after the refreshed age of 600 ms, and 300 ms for the start of the program.
-constexpr Duration kMaxRestartRoundTrips = std::chrono::seconds(1);
 
 // The other commands change nothing that a handover lacks.
 bool is_write(const Command& command) {
@@ -34,11 +33,17 @@ Reply RestartControl::begin_restart() {
   if (phase_ != Phase::kIdle) {
     return Done{};
   }
-  // The next process could not catch up.
+  // A write that waits for its quorum or its disk could not be handed over.
   if (auto error = modules_.log.find_write_error()) {
     return tl::unexpected(std::move(*error));
   }
-  if (auto cause = find_too_long_path()) {
+  if (modules_.log.is_changing_replicas()) {
+    return make_error(
+        ErrorCode::kRefused,
+        fmt::format("{} is changing its replicas; start the new ones, or reload the previous file",
+                    modules_.settings.name));
+  }
+  if (auto cause = find_too_long_path(modules_)) {
     return make_error(ErrorCode::kRefused, std::move(*cause));
   }
   phase_ = Phase::kRefreshing;
@@ -51,6 +56,10 @@ Reply RestartControl::begin_restart() {
 }
 
 std::optional<CommandError> RestartControl::find_command_error(const Command& command) const {
+  if (auto error = is_write(command) && is_taking_over() ? modules_.log.find_write_error() : std::nullopt) {
+    error->is_postponed = true;  // The sessions with the replicas are about to return.
+    return error;
+  }
   const bool is_refused =
       std::holds_alternative<Reconfigure>(command) || (phase_ != Phase::kRefreshing && is_write(command));
   if (phase_ == Phase::kIdle || !is_refused) {
@@ -106,6 +115,10 @@ std::optional<std::string> RestartControl::find_obstacle() const {
   if (const auto error = modules_.log.find_write_error()) {
     return error->message;
   }
+  // Later entries are path hints, which commit without the links.
+  if (phase_ != Phase::kAnnounced && !modules_.log.is_settled()) {
+    return "a write waits for a disk or a replica";
+  }
   for (const LinkLedger& link : modules_.ledger.get_links()) {
     if (const Adjacency& adjacency = get_adjacency(link); adjacency.is_peer_restarting()) {
       return fmt::format("its neighbor {} is restarting", adjacency.get_neighbor());
@@ -113,31 +126,6 @@ std::optional<std::string> RestartControl::find_obstacle() const {
   }
   auto obstacle = modules_.head_end.find_handover_obstacle();
   return obstacle ? obstacle : modules_.signaling.find_handover_obstacle();
-}
-
-std::optional<std::string> RestartControl::find_too_long_path() const {
-  // The next program's evidence arrives one round trip after its start.
-  const auto get_round_trip = [this](LinkId link) {
-    return link == kNoLink ? Duration{} : modules_.signaling.get_evidence().get_round_trip(link);
-  };
-  std::optional<std::string> cause;
-  modules_.signaling.get_hops().for_each_hop([&](const Hop& hop) {
-    if (cause || !hop.is_established()) {
-      return;
-    }
-    const Duration round_trips =
-        modules_.signaling.estimate_round_trip(hop) +
-        std::max(get_round_trip(hop.get_in_link()), get_round_trip(hop.get_out_link()));
-    if (round_trips > kMaxRestartRoundTrips) {
-      cause = fmt::format(
-          "the evidence for {}/{} would expire: the round trips of its path and of its longer link at {} add "
-          "up "
-          "to {} ms; the limit is {} ms. Move or delete that tunnel first",
-          hop.path.name.head_end, hop.path.name.name, modules_.settings.name, round_trips / milliseconds(1),
-          kMaxRestartRoundTrips / milliseconds(1));
-    }
-  });
-  return cause;
 }
 
 void RestartControl::begin_announcement() {
@@ -174,13 +162,13 @@ bool RestartControl::is_ready() const {
     return get_adjacency(link).get_id() == 0 || get_adjacency(link).is_restart_acknowledged();
   };
   return phase_ == Phase::kAnnounced && synced_sequence_ == modules_.context.last_storage_sequence &&
-         std::ranges::all_of(modules_.ledger.get_links(), is_link_ready) &&
+         modules_.log.is_settled() && std::ranges::all_of(modules_.ledger.get_links(), is_link_ready) &&
          !modules_.forwarding.is_awaiting_forwarder() && !modules_.signaling.has_unsent_state() &&
          !find_obstacle();
 }
 
 void RestartControl::fill_status(StatusView& status) const {
-  status.is_restarting = phase_ != Phase::kIdle ||
+  status.is_restarting = is_preparing() || (is_taking_over() && !status.is_ready) ||
                          std::ranges::any_of(modules_.ledger.get_links(), [this](const LinkLedger& link) {
                            const std::optional<RetainedAdjacency>& retained =
                                get_adjacency(link).get_retained();

@@ -32,7 +32,8 @@ class RestartControl {
   }
   // Valid between two slices: whether the process may end now, and pass on export_handover().
   [[nodiscard]] bool is_ready() const;
-  // This process has imported a handover. Its request log catches up while is_taking_over().
+  [[nodiscard]] bool is_preparing() const { return phase_ != Phase::kIdle; }
+  // This process has imported a handover. It reconnects to its replicas while is_taking_over().
   void handle_import();
   [[nodiscard]] bool is_taking_over() const { return get_now() < takeover_end_; }
   // Whether the adjacency of the configured `link` waits for a connection, because either end has restarted.
@@ -50,8 +51,6 @@ class RestartControl {
 
   // Returns what must end before the announcement, which holds the messages that would end it.
   [[nodiscard]] std::optional<std::string> find_obstacle() const;
-  // Returns an LSP whose evidence would expire in any restart.
-  [[nodiscard]] std::optional<std::string> find_too_long_path() const;
   void begin_announcement();
   void set_announced(bool is_announced);
   void give_up();

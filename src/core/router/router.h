@@ -75,6 +75,12 @@ class Router {
   [[nodiscard]] bool is_ready_for_handover() const;
   [[nodiscard]] std::string export_handover();
   [[nodiscard]] tl::expected<void, std::string> import_handover(std::string_view bytes);
+  [[nodiscard]] bool is_preparing_restart() const;
+  // Follows the rehearsal of an import, which took `silence` from the export to the end of the first slice.
+  // Returns why the restart, or a reload of `next_settings` after it, would fail or change a tunnel.
+  [[nodiscard]] std::optional<std::string> find_takeover_error(std::string_view handover_bytes,
+                                                               const RouterSettings& next_settings,
+                                                               Duration silence) const;
 
   // Tunnel queries fail with kNotReady until the request log has caught up, and once it is superseded.
   [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnels();

@@ -71,6 +71,12 @@ void Router::Modules::execute_command(RequestId request, Command command) {
       command);
 }
 
+std::optional<CommandError> Router::Modules::find_reconfigure_error(
+    const RouterSettings& new_settings) const {
+  const std::optional<CommandError> error = log.find_reconfigure_error(new_settings);
+  return error ? error : drains.find_reconfigure_error(new_settings);
+}
+
 void Router::Modules::begin_reconfiguration(RequestId request, RouterSettings new_settings) {
   if (pending_reconfiguration || unsynced_reconfiguration) {
     context.send_reply(request,
@@ -79,11 +85,7 @@ void Router::Modules::begin_reconfiguration(RequestId request, RouterSettings ne
                                                             : "an earlier reload is waiting for the disk"));
     return;
   }
-  if (auto error = log.find_reconfigure_error(new_settings)) {
-    refuse_reconfiguration(request, std::move(*error));
-    return;
-  }
-  if (auto error = drains.find_reconfigure_error(new_settings)) {
+  if (auto error = find_reconfigure_error(new_settings)) {
     refuse_reconfiguration(request, std::move(*error));
     return;
   }

@@ -72,6 +72,7 @@ struct Router::Modules {
   // In router_commands.cc.
   [[nodiscard]] std::optional<CommandError> find_read_error() const;
   void execute_command(RequestId request, Command command);
+  [[nodiscard]] std::optional<CommandError> find_reconfigure_error(const RouterSettings& new_settings) const;
   void begin_reconfiguration(RequestId request, RouterSettings new_settings);
   void resume_reconfiguration();
   void refuse_reconfiguration(RequestId request, CommandError error);

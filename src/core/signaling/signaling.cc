@@ -304,8 +304,14 @@ void Signaling::handle_message(ResvMessage resv, LinkId link) {
     return;
   }
   evidence_.confirm_hop(hop->in_label, link, resv.label, resv.age_ms, resv.age_limit, resv.tag);
-  if (resv.recorded_route.size() > hop->path.hop_index) {
+  // A detour changes only the links that follow this hop's.
+  const auto get_prefix = [&](const Route& route) {
+    return std::span(route).first(std::min<std::size_t>(route.size(), hop->path.hop_index + 1));
+  };
+  if (std::ranges::equal(get_prefix(resv.recorded_route), get_prefix(hop->path.explicit_route))) {
     hop->path.explicit_route = resv.recorded_route;
+  } else if (!resv.recorded_route.empty()) {
+    resv.recorded_route = hop->path.explicit_route;
   }
   const Claim* claim = hop->find_claim();
   if (claim == nullptr) {

@@ -87,8 +87,7 @@ void Signaling::export_hops(wire::Handover& handover) {
   hops_.get_allocator().export_labels(*handover.mutable_labels());
   handover.set_has_forwarder(forwarder_state_ != ForwarderState::kAbsent);
   hops_.for_each_hop([&](const Hop& hop) {
-    if ((handover.sample_size() != 0 && std::cmp_equal(handover.hops_size(), handover.sample_size())) ||
-        !is_transferable(hop)) {
+    if (!is_transferable(hop)) {
       return;
     }
     wire::HandoverHop& encoded = *handover.add_hops();

@@ -183,7 +183,7 @@ void HeadEnd::run_due_work() {
   groups_.run_due_work();
   if (loader_.has_due_step()) {
     loader_.run_due_steps();
-    recovery_.start_recovery();
+    recover_loaded_tunnels();
   }
   // Restorations start by priority, so the searches wait until all lost tunnels have theirs.
   if (!loader_.has_due_step() && !lifecycle_.has_lost_tunnels() &&

@@ -26,7 +26,7 @@ class HeadEnd {
   // catch-up is slow, and again when it has finished.
   void load_saved_tunnels() {
     loader_.start_loading();
-    recovery_.start_recovery();
+    recover_loaded_tunnels();
   }
   [[nodiscard]] bool is_loading() const { return loader_.is_loading(); }
 
@@ -75,7 +75,17 @@ class HeadEnd {
   };
 
   [[nodiscard]] std::optional<Lsp> import_lsp(LspId id) const;
+  void export_tunnel(const Tunnel& tunnel, wire::HandoverTunnel& encoded) const;
   void import_tunnel(const wire::HandoverTunnel& encoded, TunnelSpec spec);
+  void import_active_lsp(Tunnel& tunnel, const wire::HandoverTunnel& encoded, Lsp active,
+                         std::optional<Lsp> standby);
+  void import_restoration(Tunnel& tunnel, const wire::HandoverTunnel& encoded);
+  // The load after a restart finds every tunnel as it was.
+  void recover_loaded_tunnels() {
+    if (!has_imported_tunnels_) {
+      recovery_.start_recovery();
+    }
+  }
   // May erase the tunnel of `result`.
   void run_setup_steps();
   void finish_setup(std::optional<SetupResult> result);
@@ -124,6 +134,7 @@ class HeadEnd {
   absl::btree_multimap<TimePoint, TunnelId> repair_deadlines_;
   TimePoint recent_repair_expiry_;
   std::uint64_t structure_version_ = 0;
+  bool has_imported_tunnels_ = false;
 };
 
 }  // namespace pomona

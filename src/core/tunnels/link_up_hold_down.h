@@ -9,6 +9,10 @@
 
 namespace pomona {
 
+namespace wire {
+class HandoverReoptimization;
+}
+
 // This long after a link went down or came up, others may still be coming up: link-up is damped by up to 3 s.
 inline constexpr Duration kTopologySettlingTime = std::chrono::seconds(4);
 
@@ -36,6 +40,10 @@ class LinkUpHoldDown : HeadEndPart {
   // When the held restorations of all head-ends search, and when moves of `kind` may follow.
   [[nodiscard]] TimePoint get_end_time() const { return end_time_; }
   [[nodiscard]] TimePoint get_move_time(SetupKind kind) const;
+
+  // In move_handover.cc.
+  void export_state(wire::HandoverReoptimization& encoded) const;
+  void import_state(const wire::HandoverReoptimization& encoded);
 
  private:
   LinkClaims& link_claims_;

@@ -34,6 +34,8 @@ class MoveScheduler : HeadEndPart {
   // A tunnel whose expired evidence stalls for one hold time gets a new LSP, so no lost release leaves it
   // down.
   void schedule_replacement(const Tunnel& tunnel);
+  [[nodiscard]] const Reoptimizer& get_reoptimizer() const { return reoptimizer_; }
+  [[nodiscard]] Reoptimizer& get_reoptimizer() { return reoptimizer_; }
   void finish_move(SetupResult result);
 
   void run_due_work();

@@ -77,9 +77,7 @@ void OutageRecorder::record_transition(const Tunnel& tunnel, const TunnelTransit
     tunnels_.erase(tunnel.id);
   } else if (transition.to == Kind::kUp && tracked.route.empty()) {
     tracked.route = tunnel.active->route;
-    // A path that a restart has handed over may have failed at any time since its last evidence.
-    const bool is_imported = transition.from == Kind::kUnsaved && transition.cause == ChangeCause::kStart;
-    tracked.up_since = is_imported ? TimePoint::min() : get_now();
+    tracked.up_since = get_now();
   }
 }
 

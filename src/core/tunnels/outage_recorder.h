@@ -28,6 +28,9 @@ class OutageRecorder : HeadEndPart {
   // Drops what has ended, and starts a session that follows a gap. The host calls it after it has lost a
   // batch.
   void restart_session();
+  // Since when a tunnel that is up has had its path. A restart hands it over.
+  [[nodiscard]] TimePoint get_up_time(TunnelId tunnel) const { return tunnels_.at(tunnel).up_since; }
+  void set_up_time(TunnelId tunnel, TimePoint time) { tunnels_.at(tunnel).up_since = time; }
   [[nodiscard]] TimePoint get_last_detection_time() const { return last_detection_time_; }
 
  private:

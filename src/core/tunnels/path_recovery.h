@@ -20,6 +20,12 @@ class PathRecovery : HeadEndPart {
 
   // Links have returned, or the saved tunnels are being loaded.
   void start_recovery();
+  // For a restart.
+  [[nodiscard]] TimePoint get_end_time() const { return end_time_; }
+  void set_end_time(TimePoint time) {
+    end_time_ = time;
+    next_pass_time_ = get_now() < time ? get_now() : kNever;
+  }
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
 

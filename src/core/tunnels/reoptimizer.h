@@ -31,6 +31,10 @@ class Reoptimizer : HeadEndPart {
   [[nodiscard]] bool has_pending_work() const;
   void fill_status(StatusView& status) const;
 
+  // In move_handover.cc. The import follows that of the tunnels.
+  void export_state(wire::HandoverReoptimization& encoded) const;
+  void import_state(const wire::HandoverReoptimization& encoded);
+
  private:
   [[nodiscard]] bool is_in_pass() const { return unvisited_count_ > 0; }
   // A sustained overload cancels a pass only if `is_cancellable` was true for all of its triggers.

@@ -76,6 +76,12 @@ void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec
   }
 }
 
+void TunnelLifecycle::import_down_tunnel(Tunnel& tunnel, Down state, Outage outage, SetupGoal goal) {
+  tunnel.state.outage_ = outage;
+  apply_transition(tunnel, std::move(state), ChangeCause::kStart);
+  queue_.add_setup(tunnel, std::move(goal));
+}
+
 void TunnelLifecycle::load_invalid_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision,
                                           const std::string& error) {
   Tunnel& tunnel = table_.find_or_insert(name);

@@ -26,6 +26,8 @@ class TunnelLifecycle : HeadEndPart {
 
   // Takes on a request that the log holds at the start.
   void load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision);
+  // Takes on a tunnel that was down before a restart, and resumes its restoration.
+  void import_down_tunnel(Tunnel& tunnel, tunnel_state::Down state, Outage outage, SetupGoal goal);
   // Lists a saved tunnel that cannot be signaled as down, until a client replaces or deletes it.
   void load_invalid_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision,
                            const std::string& error);
@@ -87,6 +89,7 @@ class TunnelLifecycle : HeadEndPart {
   void switch_on_request(Tunnel& tunnel);
 
   [[nodiscard]] OutageRecorder& get_outages() { return outages_; }
+  [[nodiscard]] const OutageRecorder& get_outages() const { return outages_; }
 
  private:
   // Replaces the state of `tunnel`, whose active LSP is already that of `state`, and records the transition.

@@ -117,7 +117,9 @@ void get_forwarding_table(const Call& call) {
 void list_drains(const Call& call) {
   StatusView status = call.services.backend.get_status();
   if (!status.is_ready && !status.not_ready_reason.ends_with(kMissingReplicaListError)) {
-    call.respond(make_reply_response(make_error(ErrorCode::kNotReady, status.not_ready_reason)));
+    call.respond(make_reply_response(tl::unexpected(CommandError{.code = ErrorCode::kNotReady,
+                                                                 .message = status.not_ready_reason,
+                                                                 .is_postponed = status.is_restarting})));
   } else if (call.get_flag("details", false)) {
     respond_with_list(call, "drains", call.services.backend.get_records().describe_drains(status.drains));
   } else {

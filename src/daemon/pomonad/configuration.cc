@@ -211,23 +211,50 @@ tl::expected<Configuration, std::string> load_next_configuration(const Configura
   return configuration;
 }
 
-tl::expected<Configuration, std::string> load_restart_configuration(std::string_view running,
-                                                                    const std::filesystem::path& file) {
-  auto next = load_configuration(file);
+tl::expected<RestartConfiguration, std::string> load_restart_configuration(std::string_view running,
+                                                                           const std::filesystem::path& file,
+                                                                           const std::string& api_address) {
+  const auto config = read_router_config(file);
   const auto current = parse_router_config(running, file);
-  if (const auto error = !next      ? next.error()
+  if (const auto error = !config    ? config.error()
                          : !current ? current.error()
-                                    : find_restart_only_change(*current, next->router)) {
+                                    : find_restart_only_change(*current, *config)) {
     return tl::unexpected(*error);
   }
-  return next;
+  auto next = complete_configuration(*config, file, api_address);
+  if (!next) {
+    return tl::unexpected(next.error());
+  }
+  RestartConfiguration result{.initial = *next, .changed_loads = make_load_command(*config)};
+  std::erase_if(result.changed_loads.loads, [&](const LinkLoad& load) {
+    const auto link = current->links.find(load.link);
+    return link == current->links.end() || link->second.load_mbps == load.load_mbps;
+  });
+  if (config->settings != current->settings) {
+    RouterConfig& initial = result.initial.router;
+    initial.settings = current->settings;
+    initial.links = current->links;
+    initial.replica_addresses = current->replica_addresses;
+    result.initial.transport = make_transport_settings(initial, next->transport.tls);
+    result.initial.settings_digest = compute_settings_digest(initial);
+    result.initial.peer_address_digest = compute_peer_address_digest(initial);
+    result.next = std::move(*next);
+  }
+  return result;
 }
 
-tl::expected<Configuration, std::string> load_running_configuration(std::string_view running,
-                                                                    const std::filesystem::path& file) {
-  return parse_router_config(running, file).and_then([&](const RouterConfig& config) {
-    return complete_configuration(config, file);
-  });
+tl::expected<RestartConfiguration, std::string> load_running_configuration(std::string_view running,
+                                                                           const std::filesystem::path& file,
+                                                                           const std::string& api_address) {
+  return parse_router_config(running, file)
+      .and_then([&](const RouterConfig& config) { return complete_configuration(config, file, api_address); })
+      .map([&](Configuration configuration) {
+        if (const std::optional<RefusedReload> record = find_refused_reload(file)) {
+          configuration.file_error = record->refusal.cause;
+          configuration.refusal = record->refusal;
+        }
+        return RestartConfiguration{std::move(configuration)};
+      });
 }
 
 tl::expected<Configuration, std::string> reload_secrets(const Configuration& current,

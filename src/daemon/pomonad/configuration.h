@@ -33,13 +33,23 @@ tl::expected<Configuration, std::string> load_start_configuration(const std::fil
 tl::expected<Configuration, std::string> load_next_configuration(const Configuration& current,
                                                                  const std::filesystem::path& file);
 
-// Like load_configuration, for a restart that keeps the listeners and the data directory of `running`, which
-// is the TOML of a handover.
-tl::expected<Configuration, std::string> load_restart_configuration(std::string_view running,
-                                                                    const std::filesystem::path& file);
-// Returns the configuration of `running` itself.
-tl::expected<Configuration, std::string> load_running_configuration(std::string_view running,
-                                                                    const std::filesystem::path& file);
+// The configurations of a program that takes over. It starts with the router's settings unchanged, and then
+// applies the file's as a reload.
+struct RestartConfiguration {
+  Configuration initial;
+  std::optional<Configuration> next;  // Set if the file changes the router's settings.
+  SetLoads changed_loads;             // The other loads of the file must not replace those of the API.
+};
+
+// `running` is the TOML of a handover, whose listeners and data directory `file` must keep. These
+// resolve no host name: `api_address` is that of the API's listener.
+tl::expected<RestartConfiguration, std::string> load_restart_configuration(std::string_view running,
+                                                                           const std::filesystem::path& file,
+                                                                           const std::string& api_address);
+// Returns the configuration of `running` itself, with the refusal that its router has recorded.
+tl::expected<RestartConfiguration, std::string> load_running_configuration(std::string_view running,
+                                                                           const std::filesystem::path& file,
+                                                                           const std::string& api_address);
 
 // Returns `current` with the keys, tokens and certificate that `file` names, or else those of `current`, read
 // anew. A revoked secret must not stay valid because the rest of the file, or another secret, is refused.

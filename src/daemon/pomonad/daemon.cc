@@ -6,15 +6,17 @@
 #include <csignal>
 
 #include "core/request_log/copy_storage.h"
+#include "daemon/pomonad/crash_fallback.h"
 #include "daemon/pomonad/reload_request.h"
 #include "daemon/transport/clock.h"
 
 namespace pomona {
 
 tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_file,
-                                            const Configuration& configuration,
+                                            const RestartConfiguration& configurations,
                                             std::optional<ProcessHandover>& handover,
                                             const SignalReceiver& signals, Log& log, char* const* arguments) {
+  const Configuration& configuration = configurations.initial;
   auto resources = open_resources(configuration.router, handover);
   if (!resources) {
     return tl::unexpected(resources.error());
@@ -30,8 +32,6 @@ tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_
     if (auto result = daemon.import_handover(*handover); !result) {
       return result;
     }
-    // In the background, because even a write to the page cache can wait for the disk.
-    daemon.reload_recorder_.store_verdict(config, configuration.refusal, nullptr);
     http_settings.listener.inherited_socket = handover->api_socket.get();
   }
   auto http =
@@ -40,6 +40,15 @@ tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_
     return tl::unexpected(http.error());
   }
   daemon.http_ = std::move(*http);
+  daemon.submit_loads(configurations.changed_loads);
+  disable_crash_fallback();
+  if (configurations.next) {
+    daemon.running_reload_handlers_.emplace_back([](const Reply& /*reply*/) {});
+    daemon.submit_configuration(*configurations.next);
+  } else if (handover) {
+    // In the background, because even a write to the page cache can wait for the disk.
+    daemon.reload_recorder_.store_verdict(config, configuration.refusal, nullptr);
+  }
   handover.reset();
   handover = daemon.serve_until_stopped();
   if (handover) {
@@ -98,7 +107,6 @@ Daemon::Daemon(std::filesystem::path config_file, const Configuration& configura
   }
   signal_watch_.set_events(EPOLLIN);
   record_certificate(configuration);
-  submit_configured_loads();
 }
 
 std::optional<ProcessHandover> Daemon::serve_until_stopped() {
@@ -149,8 +157,8 @@ void Daemon::publish_events(const std::vector<Event>& events, UnixTime time) {
   }
 }
 
-void Daemon::submit_configured_loads() {
-  if (SetLoads command = make_load_command(config_); !command.loads.empty()) {
+void Daemon::submit_loads(SetLoads command) {
+  if (!command.loads.empty()) {
     host_.submit_command(std::move(command), [this](const Reply& reply) {
       if (!reply) {
         log_.write_entry(LogLevel::kError, "load_refused", reply.error().message);
@@ -203,7 +211,7 @@ Reply Daemon::apply_host_configuration(const Configuration& configuration) {
   configuration_ = configuration;
   log_.set_level(config_.log_level);
   transport_.apply_settings(configuration.transport);
-  submit_configured_loads();
+  submit_loads(make_load_command(config_));
   // For an accepted file, this fails only if a TLS file has changed since it was checked.
   if (const auto result = http_->apply_settings(configuration.http); !result) {
     return make_error(ErrorCode::kInvalidRequest,

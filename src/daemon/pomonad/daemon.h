@@ -13,17 +13,13 @@
 
 namespace pomona {
 
-// Imports `handover` into a router that has neither a disk nor connections, and runs its first slice.
-tl::expected<void, std::string> check_handover(const ProcessHandover& handover,
-                                               const Configuration& configuration);
-
 class Daemon : private ApiBackend {
  public:
   // Opens the data directory and the listeners, and serves until SIGTERM, SIGINT or a restart. It takes over
   // `handover`, if that is set, which an error leaves unchanged. A restart executes the next program with
   // `arguments`. Only if that fails, it returns with a new `handover`, whose start_error is the cause.
   static tl::expected<void, std::string> run(const std::filesystem::path& config_file,
-                                             const Configuration& configuration,
+                                             const RestartConfiguration& configurations,
                                              std::optional<ProcessHandover>& handover,
                                              const SignalReceiver& signals, Log& log, char* const* arguments);
 
@@ -48,7 +44,7 @@ class Daemon : private ApiBackend {
   std::optional<ProcessHandover> serve_until_stopped();
   void handle_signal(ReceivedSignal signal);
   void publish_events(const std::vector<Event>& events, UnixTime time);
-  void submit_configured_loads();
+  void submit_loads(SetLoads command);
   Reply schedule_emulation(const std::vector<LinkEmulation>& changes, UnixTime due_time);
 
   void start_waiting_reload();

@@ -3,6 +3,7 @@
 
 #include "daemon/pomonad/daemon.h"
 #include "daemon/pomonad/reconnection_check.h"
+#include "daemon/pomonad/rehearsal.h"
 #include "daemon/transport/clock.h"
 
 namespace pomona {
@@ -21,15 +22,21 @@ void Daemon::begin_restart(ReplyHandler handle_reply) {
                             is_rehearsing_ ? "another restart is being checked" : "a reload is unfinished"));
     return;
   }
+  if (host_.get_router().is_preparing_restart()) {
+    handle_reply(Done{});
+    return;
+  }
   is_rehearsing_ = true;
-  const auto handover = std::make_shared<const ProcessHandover>(export_handover());
-  file_reader_.submit_job([this, handover, file = config_file_, running = configuration_,
+  const auto rehearsal =
+      std::make_shared<const Rehearsal>(program_path_, config_file_, [this] { return export_handover(); });
+  file_reader_.submit_job([this, rehearsal, file = config_file_, running = configuration_,
                            links = get_link_summaries(), replicas = get_status().replicas,
+                           link_groups = transport_.list_tls_groups(),
                            handle_reply = std::move(handle_reply)] {
-    const auto result = rehearse_handover(*handover, file).and_then([&] {
+    const auto result = rehearsal->wait_for_verdict(running.router.data_directory).and_then([&] {
       // The new program may accept a file that this one cannot read.
       return check_reconnection(running, load_next_configuration(running, file).value_or(running), links,
-                                replicas);
+                                replicas, link_groups);
     });
     return [this, result, handle_reply] {
       is_rehearsing_ = false;
@@ -85,13 +92,16 @@ ProcessHandover Daemon::finish_handover() {
   handover.link_socket = FileDescriptor(dup(transport_.get_listener()));
   handover.datagram_socket = FileDescriptor(dup(transport_.get_datagram_socket()));
   handover.restart_paths = transport_.export_restart_paths();
+  handover.replica_addresses = transport_.list_replica_addresses();
   handover.api_socket = std::move(api_socket);
   return handover;
 }
 
 ProcessHandover Daemon::export_handover() {
+  const TimePoint export_time = read_monotonic_clock();
   ProcessHandover handover{host_.get_router().export_handover(), format_router_config(config_),
                            program_path_};
+  handover.export_time = export_time;
   for (const LinkSettings& link : config_.settings.links) {
     handover.emulation_states[link.name] = transport_.get_emulation_state(make_link_id(link.name));
   }
@@ -109,16 +119,10 @@ tl::expected<void, std::string> Daemon::import_handover(const ProcessHandover& h
   for (const auto& [link, path] : handover.restart_paths) {
     transport_.import_restart_path(link, path);
   }
+  for (const auto& [replica, address] : handover.replica_addresses) {
+    transport_.set_next_address(SessionId{config_.settings.name, replica}, address);
+  }
   return host_.get_router().import_handover(handover.router);
-}
-
-tl::expected<void, std::string> check_handover(const ProcessHandover& handover,
-                                               const Configuration& configuration) {
-  Router router(configuration.router.settings, {}, /*seed=*/0, read_clocks());
-  return router.import_handover(handover.router).map([&] {
-    router.begin_slice(read_clocks());
-    std::ignore = router.finish_slice();
-  });
 }
 
 }  // namespace pomona

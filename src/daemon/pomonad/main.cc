@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "daemon/pomonad/daemon.h"
+#include "daemon/pomonad/rehearsal.h"
 #include "daemon/pomonad/reload_request.h"
 #include "daemon/transport/sockets.h"
 #include "http/server/listener.h"
@@ -62,12 +63,16 @@ int report_invalid_input(std::string_view message) {
   return kExitInvalidInput;
 }
 
+[[noreturn]] void run_rehearsal(const Options& options) {
+  const std::optional<std::string> error = rehearse_takeover(absolute(options.config_file));
+  const int status = error ? report_invalid_input(*error) : 0;
+  fmt::print("{}", error ? "" : kRehearsalSuccess);
+  std::fflush(stdout);
+  std::_Exit(status);
+}
+
 int run_check(const Options& options) {
-  const std::optional<ProcessHandover> handover =
-      options.checks_handover ? std::optional(read_rehearsed_handover()) : std::nullopt;
-  const auto configuration = handover
-                                 ? load_restart_configuration(handover->configuration, options.config_file)
-                                 : load_configuration(options.config_file);
+  const auto configuration = load_configuration(options.config_file);
   if (const auto error = configuration ? find_certificate_error(*configuration) : configuration.error()) {
     return report_invalid_input(*error);
   }
@@ -75,13 +80,6 @@ int run_check(const Options& options) {
       const auto error = find_listener_handshake_error(
           {.certificate_file = api.certificate_file, .private_key_file = api.private_key_file})) {
     return report_invalid_input("api: " + *error);
-  }
-  if (handover) {
-    if (const auto result = check_handover(*handover, *configuration); !result) {
-      return report_invalid_input(result.error() + "; apply a changed configuration with a reload first");
-    }
-    fmt::print("{}", kRehearsalSuccess);
-    return 0;
   }
   if (const auto warning = find_chain_warning(*configuration)) {
     fmt::print(stderr, "pomonad: warning: {}\n", *warning);
@@ -94,19 +92,23 @@ int run_check(const Options& options) {
   return 0;
 }
 
-tl::expected<Configuration, std::string> select_configuration(
+tl::expected<RestartConfiguration, std::string> select_configuration(
     const std::filesystem::path& file, const std::optional<ProcessHandover>& handover) {
   if (!handover) {
-    return load_start_configuration(file);
+    return load_start_configuration(file).map([](const Configuration& configuration) {
+      return RestartConfiguration{configuration, std::nullopt, make_load_command(configuration.router)};
+    });
   }
-  return handover->start_error.empty() ? load_restart_configuration(handover->configuration, file)
-                                       : load_running_configuration(handover->configuration, file);
+  const std::string api_address = convert_to_endpoint(find_own_address(handover->api_socket).value()).host;
+  return handover->start_error.empty()
+             ? load_restart_configuration(handover->configuration, file, api_address)
+             : load_running_configuration(handover->configuration, file, api_address);
 }
 
 // Returns only when the router stops for good. A restart that fails returns to the previous program.
 int run_daemon(const Options& options, char* const* arguments) {
   const SignalReceiver signals;
-  std::optional<ProcessHandover> handover = take_inherited_handover();
+  std::optional<ProcessHandover> handover = take_inherited_handover(arguments);
   // The record of a refused reload stores paths, and the next start may have another working directory.
   const std::filesystem::path file = absolute(options.config_file);
   auto configuration = select_configuration(file, handover);
@@ -120,9 +122,14 @@ int run_daemon(const Options& options, char* const* arguments) {
     if (handover && !handover->start_error.empty()) {
       log.write_entry(LogLevel::kError, "restart_failed", handover->start_error);
     }
-    const auto result = configuration.and_then([&](const Configuration& loaded) {
-      return Daemon::run(file, loaded, handover, signals, log, arguments);
-    });
+    const auto result =
+        configuration.and_then([&](const RestartConfiguration& loaded) -> tl::expected<void, std::string> {
+          try {
+            return Daemon::run(file, loaded, handover, signals, log, arguments);
+          } catch (const std::exception& error) {
+            return tl::unexpected(error.what());
+          }
+        });
     if (!result && (!handover || !handover->start_error.empty())) {
       log.write_entry(LogLevel::kError, "start_failed", result.error());
       limit_exit_time(kExitFailure);
@@ -151,8 +158,10 @@ int main(int argument_count, char** arguments) {
     if (options->reloaded_process) {
       return pomona::run_reload(*options->reloaded_process);
     }
-    return options->is_check_only || options->checks_handover ? pomona::run_check(*options)
-                                                              : pomona::run_daemon(*options, arguments);
+    if (options->checks_handover) {
+      pomona::run_rehearsal(*options);
+    }
+    return options->is_check_only ? pomona::run_check(*options) : pomona::run_daemon(*options, arguments);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "pomonad: %s\n", error.what());
     return pomona::kExitFailure;

@@ -13,9 +13,8 @@
 
 namespace pomona {
 
-// The option with which a program rehearses the handover on its standard input, and its output if that works.
-inline constexpr const char* kRehearsalOption = "--check-handover";
-inline constexpr std::string_view kRehearsalSuccess = "the handover is valid\n";
+// Names the descriptor of the handover. The arguments stay as the service manager has given them.
+inline constexpr const char* kHandoverVariable = "POMONA_HANDOVER_DESCRIPTOR";
 
 // core/wire/handover.proto describes the fields.
 struct ProcessHandover {
@@ -29,20 +28,22 @@ struct ProcessHandover {
   std::map<std::string, EmulationState> emulation_states;
   FileDescriptor datagram_socket{-1};
   std::map<LinkId, RestartPath> restart_paths;
+  std::map<std::string, SocketAddress> replica_addresses;
+  std::optional<TimePoint> export_time;
 };
 
 // The path by which this process was started. Unlike /proc/self/exe, it keeps its symbolic links.
 std::filesystem::path get_program_path();
 
-// Returns nullopt unless execute_program has started this program. Throws if the handover is unreadable.
-std::optional<ProcessHandover> take_inherited_handover();
-// The result has no descriptors.
-ProcessHandover read_rehearsed_handover();
+FileDescriptor create_memory_file();
+// Leaves `descriptor` at its start. Returns false and sets errno on a failure.
+bool write_handover(const ProcessHandover& handover, int descriptor);
+// Throws if the handover is unreadable.
+ProcessHandover read_handover(int descriptor);
 
-// Runs handover.program_path as a child, which validates `config_file` and imports the handover, and waits
-// for it. It blocks for up to a few seconds. The error has the child's output.
-tl::expected<void, std::string> rehearse_handover(const ProcessHandover& handover,
-                                                  const std::filesystem::path& config_file);
+// Returns nullopt unless execute_program has started this program. Unless the handover has a start_error, it
+// calls enable_crash_fallback.
+std::optional<ProcessHandover> take_inherited_handover(char* const* arguments);
 
 // Executes handover.program_path, or after a start_error the previous program. Returns only if that fails,
 // with the cause.

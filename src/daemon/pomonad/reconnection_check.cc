@@ -53,11 +53,30 @@ std::optional<std::string> find_handshake_change(const Configuration& running, c
   return std::nullopt;
 }
 
+// No trial reaches `peer`, so only its present connections show that it has the tls_group of `settings`.
+std::optional<std::string> find_unproven_group(const TransportSettings& settings, const ConnectedPeer& peer,
+                                               const std::map<std::string, std::string>& link_groups) {
+  for (const TransportLink& link : settings.links) {
+    const auto group = link_groups.find(link.name);
+    if (link.neighbor == peer.name && group != link_groups.end() &&
+        group->second != settings.tls.get_group()) {
+      return fmt::format(
+          "{} cannot test whether {} has the tls_group {}: it cannot reach {}, and the link {} still uses "
+          "{}; "
+          "restart {} first",
+          settings.name, peer.name, settings.tls.get_group(), format_endpoint(peer.address), link.name,
+          group->second, peer.name);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 tl::expected<void, std::string> check_reconnection(const Configuration& running, const Configuration& next,
                                                    const std::vector<LinkSummary>& links,
-                                                   const std::vector<ReplicaView>& replicas) {
+                                                   const std::vector<ReplicaView>& replicas,
+                                                   const std::map<std::string, std::string>& link_groups) {
   const TransportSettings& settings = next.transport;
   const std::vector<ConnectedPeer> peers = list_connected_peers(settings, links, replicas);
   std::vector<std::future<std::optional<TrialFailure>>> trials;
@@ -73,7 +92,13 @@ tl::expected<void, std::string> check_reconnection(const Configuration& running,
   for (std::size_t index = 0; index < peers.size(); ++index) {
     const ConnectedPeer& peer = peers[index];
     const std::optional<TrialFailure> failure = trials[index].get();
-    if (!failure || (!failure->is_reachable && !peer.is_dialed && !change)) {
+    if (!failure) {
+      continue;
+    }
+    if (!failure->is_reachable && !peer.is_dialed && !change) {
+      if (auto error = find_unproven_group(settings, peer, link_groups)) {
+        return tl::unexpected(std::move(*error));
+      }
       continue;
     }
     const std::string remedy =

@@ -19,7 +19,8 @@ constexpr std::size_t kMaxPeerProofCount = 64;
 
 }  // namespace
 
-TlsChannel::TlsChannel(const TlsContext& context) : ssl_(SSL_new(context.get_handle()), SSL_free) {
+TlsChannel::TlsChannel(const TlsContext& context)
+    : ssl_(SSL_new(context.get_handle()), SSL_free), group_(context.get_group()) {
   BIO* bio = BIO_new(get_bio_method());
   POMONA_CHECK(ssl_ != nullptr && bio != nullptr, "{}", take_tls_error());
   BIO_set_data(bio, this);

@@ -39,6 +39,8 @@ class TlsChannel {
 
   // Both ends have proved the key.
   [[nodiscard]] bool is_established() const { return is_established_; }
+  // The tls_group with which this end has opened the channel.
+  [[nodiscard]] const std::string& get_group() const { return group_; }
 
   // Returns a proof for each of `keys` that this end has not proved yet. Requires is_established().
   [[nodiscard]] std::vector<KeyProof> prove_keys(const std::vector<NetworkKey>& keys);
@@ -69,6 +71,7 @@ class TlsChannel {
                       SSL_SESSION** session);
 
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
+  std::string group_;
   std::string_view input_;
   std::string output_;
   bool is_established_ = false;

@@ -31,6 +31,7 @@ NetworkKey derive_key(std::string_view secret) {
 tl::expected<TlsContext, std::string> TlsContext::create(const std::string& group,
                                                          const std::vector<std::string>& secrets) {
   TlsContext context;
+  context.group_ = group;
   context.handle_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* handle = context.get_handle();
   // The protocol fixes the version, so the host's maximum does not apply. A pre-shared key is bound to one

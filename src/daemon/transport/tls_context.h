@@ -24,10 +24,12 @@ class TlsContext {
 
   [[nodiscard]] SSL_CTX* get_handle() const { return handle_.get(); }
   [[nodiscard]] const std::vector<NetworkKey>& get_keys() const { return keys_; }
+  [[nodiscard]] const std::string& get_group() const { return group_; }
 
  private:
   std::shared_ptr<SSL_CTX> handle_;
   std::vector<NetworkKey> keys_;
+  std::string group_;
 };
 
 // Describes the oldest error in this thread's OpenSSL error queue, and empties the queue.

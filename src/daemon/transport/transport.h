@@ -83,7 +83,12 @@ class Transport : private Connection::Listener {
   void send_restart_datagrams(std::span<const LinkFrame> datagrams);
   // Of each link that has a connection. Call it once, as the last use of this object.
   [[nodiscard]] std::map<LinkId, RestartPath> export_restart_paths();
-  void import_restart_path(LinkId link, const RestartPath& path) { restart_datagrams_.set_path(link, path); }
+  void import_restart_path(LinkId link, const RestartPath& path);
+  // By name: the address of each connected replica, and the tls_group of each link's connection.
+  [[nodiscard]] std::map<std::string, SocketAddress> list_replica_addresses();
+  [[nodiscard]] std::map<std::string, std::string> list_tls_groups();
+  // If this end dials `id`, its next attempt goes to `address`.
+  void set_next_address(const StreamId& id, const SocketAddress& address);
   [[nodiscard]] int get_datagram_socket() const { return datagrams_.get_socket(); }
 
   // The router next sends keepalives at `time`, and the neighbors get a stall notice if those are

@@ -7,12 +7,7 @@ namespace pomona {
 void Transport::prepare_restart_paths(std::span<const LinkId> links) {
   for (const LinkId link : links) {
     if (const Connection* connection = find_announced_connection(link)) {
-      const RestartPath path = restart_datagrams_.export_path(link, *connection);
-      restart_datagrams_.set_path(link, path);
-      // The neighbor keeps its listener, whereas a reload may have changed the configured address.
-      if (const std::unique_ptr<Dialer>& dialer = streams_.at(link).dialer; dialer && path.route.is_dialed) {
-        dialer->set_next_address(path.route.peer_address);
-      }
+      import_restart_path(link, restart_datagrams_.export_path(link, *connection));
     }
   }
 }
@@ -26,6 +21,43 @@ std::map<LinkId, RestartPath> Transport::export_restart_paths() {
     }
   }
   return paths;
+}
+
+// The neighbor keeps its listener, whereas a reload may have changed the configured address, and a lookup of
+// its name could outlast the retained adjacency.
+void Transport::import_restart_path(LinkId link, const RestartPath& path) {
+  restart_datagrams_.set_path(link, path);
+  if (path.route.is_dialed) {
+    set_next_address(link, path.route.peer_address);
+  }
+}
+
+std::map<std::string, SocketAddress> Transport::list_replica_addresses() {
+  std::map<std::string, SocketAddress> addresses;
+  for (const auto& [replica, endpoint] : settings_.replicas) {
+    const Connection* connection = find_announced_connection(SessionId{settings_.name, replica});
+    if (const auto address =
+            connection != nullptr ? find_peer_address(connection->get_socket()) : std::nullopt) {
+      addresses.emplace(replica, *address);
+    }
+  }
+  return addresses;
+}
+
+void Transport::set_next_address(const StreamId& id, const SocketAddress& address) {
+  if (const auto stream = streams_.find(id); stream != streams_.end() && stream->second.dialer) {
+    stream->second.dialer->set_next_address(address);
+  }
+}
+
+std::map<std::string, std::string> Transport::list_tls_groups() {
+  std::map<std::string, std::string> groups;
+  for (const TransportLink& link : settings_.links) {
+    if (const Connection* connection = find_announced_connection(make_link_id(link.name))) {
+      groups.emplace(link.name, connection->get_tls().get_group());
+    }
+  }
+  return groups;
 }
 
 void Transport::send_restart_datagrams(std::span<const LinkFrame> datagrams) {

@@ -40,6 +40,9 @@ struct SimulatorOptions {
   Duration call_timeout = std::chrono::seconds(10);
   std::size_t send_buffer_bytes = std::size_t{256} << 10U;  // A link with more unread bytes is not writable.
   double power_loss_probability = 0;  // That a kill closes no connection, so that peers learn nothing.
+  // If it is set, it gets each restart's handover, and what the next process exports directly after its
+  // import.
+  std::function<void(const std::string& exported, const std::string& reexported)> inspect_handover;
 };
 
 // Each callback may be empty. It runs inside a slice, so of the simulator it may call only post_input.

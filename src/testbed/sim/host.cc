@@ -55,6 +55,9 @@ void SimulatedHost::hand_over() {
   start_router(start_delay);
   const auto result = router_->import_handover(handover);
   POMONA_CHECK(result.has_value(), "router {}: {}", settings_.name, result.error());
+  if (const auto& inspect_handover = environment_.options.inspect_handover) {
+    inspect_handover(handover, router_->export_handover());
+  }
   callbacks_.on_handover();
   if (environment_.observer.on_handover) {
     environment_.observer.on_handover(settings_.name, start_delay);

@@ -284,6 +284,114 @@ TEST_F(Restart, KeepsLoadsDrainsAndDownTunnels) {
   EXPECT_TRUE(get_tunnel("a/t").is_up);
 }
 
+TEST_F(Restart, KeepsTheDampingOfALink) {
+  start_network(make_diamond());
+  const auto flap_link = [this] {
+    cut_link("ab");
+    run_for(1s);
+    repair_link("ab");
+    run_for(5s);
+  };
+  flap_link();
+  flap_link();
+  restart_without_outage("a");
+  restart_without_outage("b");
+  flap_link();
+  run_for(2min);
+  EXPECT_TRUE(get_link("ab").is_unstable);
+}
+
+TEST_F(Restart, KeepsAHoldDown) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {"d", 100});
+  EXPECT_EQ(get_outcome(run_command("a", PutTunnel{"t", {"d", 100}, {}, RestoreOptions{.hold_down = true}})),
+            "ok");
+  restart_without_outage("a");
+  run_for(5s);
+  EXPECT_EQ(get_tunnel("a/t").reason.value().code, ReasonCode::kHeldDown);
+  run_for(5s);
+  EXPECT_TRUE(get_tunnel("a/t").is_up);
+}
+
+TEST_F(Restart, StartsNoReoptimizationWhileAStandbyPathIsMissing) {
+  std::vector<ScenarioLink> links = make_diamond();
+  links.push_back({"de"});
+  start_network(links);
+  const RestoreOptions detour{.path = {"ac", "cd"}};
+  EXPECT_EQ(get_outcome(run_command("a", PutTunnel{"t", {"d", 100}, {}, detour})), "ok");
+  const TunnelSpec spec{.tail_end = "e", .bandwidth_mbps = 1, .protection = Protection::kStandby};
+  EXPECT_EQ(get_outcome(run_command("a", PutTunnel{"gold", spec, {}, RestoreOptions{}})), "ok");
+  run_for(1s);
+  for (int round = 0; round < 2; ++round) {
+    restart_without_outage("a");
+  }
+  run_for(5s);
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cd"));
+  EXPECT_EQ(get_outcome(run_command("a", ReoptimizeTunnels{})), "ok");
+}
+
+// Any other start needs all replicas, unless a majority of them is caught up.
+TEST_F(Restart, OfAnOwnerAndAReplicaNeedsNoMoreReplicasThanBefore) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {"b", 100});
+  apply_action(KillRouterAction{"d"});
+  run_for(3s);
+  submit_command("c", RestartRouter{});
+  submit_command("b", RestartRouter{});
+  hand_over("a");
+  run_for(5s);
+  EXPECT_EQ(get_outcome(resize_tunnel("a/t", 200)), "ok");
+  apply_action(StartRouterAction{"d"});
+}
+
+TEST_F(Restart, OfAReplicaKeepsItsCopyCaughtUp) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {"b", 100});
+  apply_action(KillRouterAction{"d"});
+  run_for(3s);
+  hand_over("b", [this] { apply_action(KillRouterAction{"a"}); });
+  run_for(3s);
+  apply_action(StartRouterAction{"a"});
+  run_for(6s);
+  EXPECT_EQ(get_outcome(resize_tunnel("a/t", 200)), "ok");
+  apply_action(StartRouterAction{"d"});
+}
+
+TEST_F(Restart, StaysReadyWithoutItsReplicas) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {"d", 100});
+  hand_over("a", [this] { get_network().partition_management_network({"a"}); });
+  run_for(5s);
+  EXPECT_TRUE(find_tunnel("a/t").has_value());
+  get_network().partition_management_network({});
+}
+
+TEST_F(Restart, WaitsForADrainThatIsBeingSaved) {
+  start_network(make_diamond());
+  for (const char* replica : {"b", "c"}) {
+    get_network().set_disk_health(replica, DiskHealth::kStalled);
+  }
+  const PendingReply reply = submit_command("a", SetDrain{{DrainKind::kRouter, "a"}});
+  EXPECT_EQ(get_outcome(run_command("a", RestartRouter{})), "ok");
+  run_for(700ms);
+  for (const char* replica : {"b", "c"}) {
+    get_network().set_disk_health(replica, DiskHealth::kHealthy);
+  }
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  run_for(3s);
+}
+
+TEST_F(Restart, IsRefusedIfALongLinkCarriesNoUdp) {
+  start_network(make_line('c', 150ms));
+  add_tunnel("a/t", {"c", 100});
+  get_network().set_link_conditions("ab", {.datagram_loss = 1});
+  run_for(15s);
+  const Reply reply = run_command("b", RestartRouter{});
+  ASSERT_FALSE(reply.has_value());
+  EXPECT_THAT(reply.error().message, HasSubstr("without UDP"));
+  get_network().set_link_conditions("ab", {});
+}
+
 TEST_F(Restart, TwoNeighborsTakeTurns) {
   start_network(make_line('d', 5ms));
   add_tunnel("a/t", {"d", 100});

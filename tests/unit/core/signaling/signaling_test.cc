@@ -44,6 +44,17 @@ class SignalingTest : public testing::Test {
   std::uint64_t last_lsp_id = 0;
 };
 
+TEST_F(SignalingTest, ResvDoesNotChangeTheLinksUpToItsHop) {
+  const LspId lsp = start_setup("t", 100);
+  deliver_batch(a, link_ab, b);
+  deliver_batch(b, link_bc, c);
+  wire::SignalingBatch batch;
+  c.signaling.fill_batch(link_bc, batch, kMaxFrameBytes / 4);
+  encode_ids(Route{make_link_id("other"), link_bc}, *batch.mutable_resvs(0)->mutable_recorded_route());
+  b.signaling.handle_batch(link_bc, batch);
+  EXPECT_THAT(b.signaling.get_hops().find(lsp)->path.explicit_route, ElementsAre(link_ab, link_bc));
+}
+
 TEST_F(SignalingTest, ResvReportsTheFreeBandwidthOfEachLink) {
   start_setup("t", 100);
   EXPECT_THAT(std::get<ResvMessage>(deliver_all().at(0)).samples, ElementsAre(400, 900));
