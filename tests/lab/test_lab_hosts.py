@@ -106,7 +106,8 @@ def test_a_router_is_added_on_its_own_host_last(create_lab, tmp_path, router_cou
 
 
 def test_replicas_that_later_hosts_have_yet_to_start_are_postponed(create_lab, tmp_path):
-    labs = start_shares(create_lab, write_plain_hosts_file(tmp_path, 4), make_topology([make_link("r0", "r1")]), HOSTS)
+    topology = make_topology([make_link("r0", "r1")])
+    labs = start_shares(create_lab, write_plain_hosts_file(tmp_path, 4), topology, HOSTS)
     for lab in labs.values():
         result = lab.run("lab", "apply", lab.write_topology(make_ring()))
         labs["h0"].add_tunnel("r0", f"after-{lab.directory.name}", "r1", 100)

@@ -38,7 +38,8 @@ def test_dry_run_gives_a_range_for_rows_that_race(create_lab, tmp_path):
     lab = create_lab(make_topology([make_link("a", "c"), make_link("b", "c"), make_link("c", "d")]))
     path = tmp_path / "table.csv"
     path.write_text("name,from,to,bandwidth\nfirst,a,d,6G\nsecond,b,d,6G\nhuge,a,d,11G\n")
-    assert lab.run_json("apply", path, "--dry-run", expected_status=1)["refused_range"] == {"min": 1, "max": 3}
+    prediction = lab.run_json("apply", path, "--dry-run", expected_status=1)
+    assert prediction["refused_range"] == {"min": 1, "max": 3}
 
 
 def test_config_check_knows_a_group_of_the_reverse_direction(create_lab):
@@ -64,14 +65,15 @@ def test_import_lists_the_cells_that_it_copies_to_the_reverse_direction(tmp_path
                     "lax,phx,100G,leased,400G,\n")
     result = run_pomona("topology", "import", path, "--output", tmp_path / "topology.json")
     assert "Empty cells of repeated columns" in result.stdout
-    assert json.loads((tmp_path / "topology.json").read_text())["links"][0]["b_to_a"]["capacity_mbps"] == 400_000
+    [link] = json.loads((tmp_path / "topology.json").read_text())["links"]
+    assert link["b_to_a"]["capacity_mbps"] == 400_000
 
 
 def test_empty_graphml_value_replaces_the_default(tmp_path):
     path = tmp_path / "graph.graphml"
     path.write_text("""<graphml><key id="g" for="edge" attr.name="admin_groups"><default>gold</default></key>
-        <graph edgedefault="undirected"><node id="a"/><node id="b"/><node id="c"/><edge source="a" target="b"/>
-        <edge source="b" target="c"><data key="g"/></edge></graph></graphml>""")
+        <graph edgedefault="undirected"><node id="a"/><node id="b"/><node id="c"/>
+        <edge source="a" target="b"/><edge source="b" target="c"><data key="g"/></edge></graph></graphml>""")
     run_pomona("topology", "import", path, "--output", tmp_path / "topology.json")
     links = json.loads((tmp_path / "topology.json").read_text())["links"]
     assert [link["admin_groups"] for link in links] == [["gold"], []]
