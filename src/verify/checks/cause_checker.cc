@@ -210,8 +210,8 @@ bool CauseChecker::may_lose_path(UnixTime time, const MirroredTunnel& tunnel, Ch
   }
 }
 
-// A standby gives way to a tunnel of no lower priority that is down, and for which one of its links is too
-// full.
+// A standby gives way to a tunnel of no lower priority that is down, on a link of that tunnel's earlier paths
+// that is too full for it.
 bool CauseChecker::may_block_down_tunnel(UnixTime time, const MirroredTunnel& standby) const {
   return std::ranges::any_of(mirror_.get_tunnels(), [&](const auto& entry) {
     const MirroredTunnel& other = entry.second;
@@ -219,7 +219,8 @@ bool CauseChecker::may_block_down_tunnel(UnixTime time, const MirroredTunnel& st
                                                  other.changed + kRerouteDeadline >= time);
     return was_down && other.priority <= standby.priority &&
            std::ranges::any_of(standby.path, [&](DirectionIndex direction) {
-             return !mirror_.has_had_capacity(direction, time - kRerouteDeadline, other.bandwidth_mbps);
+             return mirror_.may_have_used(entry.first, direction) &&
+                    !mirror_.has_had_capacity(direction, time - kRerouteDeadline, other.bandwidth_mbps);
            });
   });
 }

@@ -95,10 +95,19 @@ void NetworkMirror::set_adjacency(UnixTime time, DirectionIndex direction, bool 
 
 void NetworkMirror::set_tunnel(TunnelId id, MirroredTunnel tunnel) {
   head_end_tunnels_[tunnel.head_end].insert(id);
+  for (const Path* path : {&tunnel.path, &tunnel.standby_path}) {
+    for (const DirectionIndex direction : *path) {
+      if (std::vector<DirectionIndex>& used = used_directions_[id];
+          std::ranges::count(used, direction) == 0) {
+        used.push_back(direction);
+      }
+    }
+  }
   tunnels_[id] = std::move(tunnel);
 }
 
 void NetworkMirror::remove_tunnel(TunnelId id) {
+  used_directions_.erase(id);
   if (const auto node = tunnels_.extract(id)) {
     head_end_tunnels_[node.mapped().head_end].erase(id);
   }
@@ -107,6 +116,11 @@ void NetworkMirror::remove_tunnel(TunnelId id) {
 const MirroredTunnel* NetworkMirror::find_tunnel(TunnelId id) const {
   const auto match = tunnels_.find(id);
   return match == tunnels_.end() ? nullptr : &match->second;
+}
+
+bool NetworkMirror::may_have_used(TunnelId id, DirectionIndex direction) const {
+  const auto used = used_directions_.find(id);
+  return used == used_directions_.end() || std::ranges::count(used->second, direction) > 0;
 }
 
 bool NetworkMirror::is_outage(TunnelId id, const TunnelEvent& event) const {

@@ -83,6 +83,8 @@ class NetworkMirror {
   // The order of iteration differs between processes.
   [[nodiscard]] const absl::flat_hash_map<TunnelId, MirroredTunnel>& get_tunnels() const { return tunnels_; }
   [[nodiscard]] const MirroredTunnel* find_tunnel(TunnelId id) const;
+  // Returns whether either path of the tunnel has ever had `direction`, or none of its paths is known.
+  [[nodiscard]] bool may_have_used(TunnelId id, DirectionIndex direction) const;
   // Returns whether `event`, which the mirror has not applied yet, ends an LSP of the tunnel by a failure or
   // a preemption: it reports the tunnel down, or switches it straight to a restored LSP.
   [[nodiscard]] bool is_outage(TunnelId id, const TunnelEvent& event) const;
@@ -116,6 +118,7 @@ class NetworkMirror {
   std::vector<MirroredLink> links_;
   std::vector<MirroredDirection> directions_;
   absl::flat_hash_map<TunnelId, MirroredTunnel> tunnels_;
+  absl::flat_hash_map<TunnelId, std::vector<DirectionIndex>> used_directions_;  // They outlast a crash.
   std::vector<std::set<TunnelId>> head_end_tunnels_;
   std::vector<std::map<Drain, UnixTime>> drain_ends_;  // By link; kEndOfTime while a drain is in force.
   Mbps total_excess_mbps_ = 0;

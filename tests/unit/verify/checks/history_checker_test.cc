@@ -210,6 +210,32 @@ TEST_F(StandbyTest, FindsALossWithoutACause) {
   EXPECT_THAT(finish_history(), ElementsAre(is_violation("liveness", "lost its standby path")));
 }
 
+TEST_F(StandbyTest, GivesWayOnlyToADownTunnelThatHasUsedItsLink) {
+  const auto lose_standby_beside_tunnel = [&](const std::string& name, const std::string& link) {
+    TunnelEvent event{
+        .name = name, .state = TunnelState::kUp, .bandwidth_mbps = 800, .priority = 0, .path = {link}};
+    set_reservation(link, 800, name);
+    add_event(kRouterA, event);
+    inject_action(KillRouterAction{"a"});
+    set_reservation(link, 0, name);
+    inject_action(StartRouterAction{"a"});
+    for (const char* own_link : {"ab", "ac"}) {
+      set_reservation(own_link, 100);
+    }
+    report_paths({"ac", "cd"});
+    add_event(kRouterA,
+              TunnelEvent{.name = name, .cause = ChangeCause::kStart, .bandwidth_mbps = 950, .priority = 0});
+    now += 20s;
+    report_paths({});
+    now += 20s;
+    add_event(kRouterA, TunnelEvent{.name = name, .state = TunnelState::kDeleted});
+  };
+  lose_standby_beside_tunnel("blocked", "ac");
+  EXPECT_THAT(log.get_violations(), IsEmpty());
+  lose_standby_beside_tunnel("unrelated", "ab");
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("liveness", "lost its standby path")));
+}
+
 TEST_F(StandbyTest, FindsAMissedSwitch) {
   cut_link("bd");
   report_down();
