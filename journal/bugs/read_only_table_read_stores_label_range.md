@@ -4,5 +4,5 @@ Status: fixed
 - **Trigger:** any client reads `GET /v1/forwarding`.
 - **Symptom:** the router uses long, quarantined labels from then on, also after restarts, and so do the routers on its tunnels' paths.
 - **Cause:** the first read enabled the stored range.
-- **Fix:** the first acknowledgment enables it, which needs the admin token.
-- **Test:** `Forwarding.ReadingTheTableStoresNoLabelRange`.
+- **Fix:** only a read with the admin token, or an acknowledgment, enables it. A first fix required the acknowledgment, and so took the quarantine from forwarders that send none.
+- **Test:** `Forwarding.ReadingTheTableStoresNoLabelRange`, `Endpoints.OnlyAnAdminsReadOfTheTableStartsTheLabelQuarantine`.

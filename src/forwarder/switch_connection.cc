@@ -19,12 +19,14 @@ SwitchConnection::SwitchConnection(boost::asio::io_context& io, const std::strin
 }
 
 auto SwitchConnection::guard_handler(auto handler) {
-  return
-      [this, handler, number = connection_number_](const boost::system::error_code& error, auto... /*size*/) {
-        if (number == connection_number_) {
-          error ? close_socket(error.message(), kReconnectDelay) : handler();
-        }
-      };
+  return [this, handler, number = connection_number_](const boost::system::error_code& error,
+                                                      auto... /*size*/) {
+    if (number == connection_number_) {
+      error
+          ? close_socket("the forwarder has no connection to the switch: " + error.message(), kReconnectDelay)
+          : handler();
+    }
+  };
 }
 
 void SwitchConnection::connect_socket() {

@@ -41,6 +41,9 @@ class SimulatedBackend final : public ApiBackend {
   DatabaseView get_database() override { return read_router(&Router::get_database); }
   std::vector<RouteView> get_routes() override { return read_router(&Router::get_routes); }
   ForwardingView get_forwarding_table() override { return read_router(&Router::get_forwarding_table); }
+  void start_label_quarantine() override {
+    get_network().get_simulator().post_input("a", &Router::start_label_quarantine);
+  }
   StatusView get_status() override { return read_router(&Router::get_status); }
   RecordBackend& get_records() override { return records_; }
   void log_warning(std::string_view /*event*/, std::string_view /*message*/) override {}

@@ -50,6 +50,7 @@ struct FakeBackend : ApiBackend {
   DatabaseView get_database() override { return database; }
   std::vector<RouteView> get_routes() override { return {}; }
   ForwardingView get_forwarding_table() override { return forwarding_table; }
+  void start_label_quarantine() override { has_label_quarantine = true; }
   StatusView get_status() override { return {.name = "a"}; }
   RecordBackend& get_records() override { return records; }
   void log_warning(std::string_view event, std::string_view /*message*/) override {
@@ -58,6 +59,7 @@ struct FakeBackend : ApiBackend {
 
   EmptyRecords records;
   ForwardingView forwarding_table;
+  bool has_label_quarantine = false;
   std::vector<Command> commands;
   bool holds_replies = false;
   std::vector<ReplyHandler> held_handlers;

@@ -74,7 +74,7 @@ Reply ForwardingTable::handle_acknowledgment(const AcknowledgeForwarding& acknow
                     acknowledgment.version, format_hex(acknowledgment.boot_id)));
   }
   ++acknowledgment_count_;
-  hops_.get_allocator().enter_range();
+  start_label_quarantine();
   acknowledged_version_ = std::max(acknowledged_version_, acknowledgment.version);
   if (acknowledgment.version >= overdue_version_) {
     signaling_.set_forwarder_state(ForwarderState::kCurrent);

@@ -21,6 +21,7 @@ class ForwardingTable {
 
   // From the first call on, each change is a ForwardingEvent.
   [[nodiscard]] ForwardingView get_view();
+  void start_label_quarantine() { hops_.get_allocator().enter_range(); }
   [[nodiscard]] Reply handle_acknowledgment(const AcknowledgeForwarding& acknowledgment);
   [[nodiscard]] Reply handle_report(ReportSwitch report);
   void remove_switch();

@@ -104,6 +104,10 @@ void SwitchMonitor::export_state(wire::Handover& handover) const {
   if (switch_->verification_time) {
     state.set_verification_unix_us(switch_->verification_time->time_since_epoch().count());
   }
+  if (gap_) {
+    state.set_gap_start_unix_us(gap_->start.time_since_epoch().count());
+    state.set_gap_end_unix_us(gap_->end.time_since_epoch().count());
+  }
   if (switch_->report_deadline != kNever) {
     state.set_report_timeout_us(static_cast<std::uint32_t>(
         std::max(switch_->report_deadline - context_.now.monotonic, Duration{}).count()));
@@ -120,8 +124,8 @@ void SwitchMonitor::import_state(const wire::Handover& handover) {
   if (state.has_verification_unix_us()) {
     switch_->verification_time = unverified_since_ = UnixTime(Duration(state.verification_unix_us()));
   }
-  if (!switch_->error.empty()) {
-    gap_ = {unverified_since_};
+  if (state.has_gap_start_unix_us()) {
+    gap_ = {UnixTime(Duration(state.gap_start_unix_us())), UnixTime(Duration(state.gap_end_unix_us()))};
   }
   if (state.has_report_timeout_us()) {
     switch_->report_deadline = context_.now.monotonic + Duration(state.report_timeout_us());

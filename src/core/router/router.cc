@@ -192,6 +192,10 @@ ForwardingView Router::get_forwarding_table() {
   return modules_->forwarding.get_view();
 }
 
+void Router::start_label_quarantine() {
+  modules_->begin_input().forwarding.start_label_quarantine();
+}
+
 StatusView Router::get_status() {
   modules_->report_evidence();
   const std::optional<CommandError> write_error =

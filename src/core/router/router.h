@@ -94,6 +94,9 @@ class Router {
   [[nodiscard]] std::vector<RouteView> get_routes();
   // From the first call on, the router reports each change of the table as a ForwardingEvent.
   [[nodiscard]] ForwardingView get_forwarding_table();
+  // A switch is about to use the labels. From then on, they come from the stored range, and none is reused
+  // soon.
+  void start_label_quarantine();
   [[nodiscard]] StatusView get_status();
   // These two fail like the tunnel queries. See OutageRecorder.
   [[nodiscard]] tl::expected<OutageBatch, CommandError> take_outage_batch(bool restarts_session);

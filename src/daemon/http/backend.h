@@ -40,6 +40,7 @@ class ApiBackend {
   virtual std::vector<RouteView> get_routes() = 0;
   // From the first call on, the router publishes each change of the table as an event.
   virtual ForwardingView get_forwarding_table() = 0;
+  virtual void start_label_quarantine() = 0;
   // The daemon may add counters of its own. /metrics exports each as pomona_NAME_total.
   virtual StatusView get_status() = 0;
   virtual RecordBackend& get_records() = 0;

@@ -80,6 +80,7 @@ class Daemon : private ApiBackend {
   DatabaseView get_database() override;
   std::vector<RouteView> get_routes() override;
   ForwardingView get_forwarding_table() override;
+  void start_label_quarantine() override;
   StatusView get_status() override;
   RecordBackend& get_records() override { return *records_; }
   void log_warning(std::string_view event, std::string_view message) override;

@@ -282,6 +282,10 @@ void SwitchLauncher::start_bridges() {
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
   for (const Switch& entry : switches_) {
     spawn_process(entry.directory, "vswitchd", {"nsenter", "--net=netns", "ovs-vswitchd", "--pidfile"});
+  }
+  for (const Switch& entry : switches_) {
+    // A forwarder would report the missing switch, and its router would raise an alarm.
+    wait_until(entry.directory, [&] { return exists(entry.directory / kBridgeSocketName); });
     std::vector<std::string> command{program,           "--lab",       lab_.directory.get_root(),
                                      "forward",         entry.router,  "--switch",
                                      kBridgeSocketName, "--host-port", kHostPort};
@@ -297,7 +301,8 @@ void SwitchLauncher::wait_for_forwarders() {
   for (const Switch& entry : switches_) {
     wait_until(entry.directory, [&] {
       const ApiResult<StatusView> status = client->call_router(entry.router, make_status_call());
-      return status && status->counters.at("forwarder_acknowledgments") > 0;
+      return status && status->counters.at("forwarder_acknowledgments") > 0 &&
+             status->switch_error.value_or("").empty();
     });
   }
 }
