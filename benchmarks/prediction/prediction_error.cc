@@ -23,6 +23,7 @@ struct Expectation {
   TunnelMap tunnels;
   bool has_race = false;
   std::map<TunnelName, std::vector<std::string>> paths;  // Of the tunnels on a cut.
+  std::set<TunnelName> at_risk;                          // Of a cut. It includes `tunnels`.
 };
 
 std::map<std::string, std::set<std::string>> list_srlg_links(const Topology& topology) {
@@ -89,6 +90,11 @@ class Experiment {
     fmt::print("{} {}: predicted {}, actual {}, both {}; {} of {} paths\n", srlg,
                expected.has_race ? "race" : "exact", describe_tunnels(expected.tunnels),
                describe_tunnels(actual), describe_tunnels(common), equal_path_count, expected.paths.size());
+    if (is_cut_) {
+      fmt::print("  {} at risk, and {} others down\n", expected.at_risk.size(),
+                 std::ranges::count_if(
+                     actual, [&](const auto& entry) { return !expected.at_risk.contains(entry.first); }));
+    }
     std::fflush(stdout);
   }
 
@@ -121,6 +127,9 @@ class Experiment {
     for (const TunnelIndex index : prediction.down) {
       const ModelTunnel& tunnel = prediction.outcome.get_tunnels()[index];
       expected.tunnels.emplace(tunnel.get_name(), tunnel.view->spec.bandwidth_mbps);
+    }
+    for (const auto& [index, loss_count] : prediction.at_risk) {
+      expected.at_risk.insert(prediction.outcome.get_tunnels()[index].get_name());
     }
     for (const TunnelIndex index : prediction.affected) {
       const ModelTunnel& tunnel = prediction.outcome.get_tunnels()[index];

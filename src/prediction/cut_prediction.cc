@@ -104,6 +104,8 @@ FailurePrediction CutPredictor::predict_failure(const Failure& failure, const Pr
                                .down = runs.list_lost_tunnels()};
   RiskRecorder risks(initial_, head_ends_, options.watched_tunnels, prediction);
   if (options.depth != PredictionDepth::kNominal) {
+    std::ranges::copy_if(prediction.down, std::back_inserter(prediction.routeless),
+                         [this](TunnelIndex index) { return !head_ends_.can_ever_fit(index); });
     prediction.has_race = has_shortage(head_ends_, prediction);
     risks.record_run(prediction.down);
   }

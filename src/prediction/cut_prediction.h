@@ -14,9 +14,10 @@ namespace pomona {
 struct FailurePrediction {
   // They start or end at a failed router, and are in no other list.
   std::vector<TunnelIndex> terminated;
-  std::vector<TunnelIndex> affected;  // On a failed link.
-  std::set<TunnelIndex> victims;      // Preempted in the nominal run, whether or not they return.
-  std::vector<TunnelIndex> down;      // After the nominal run, in the order of their setups.
+  std::vector<TunnelIndex> affected;   // On a failed link.
+  std::set<TunnelIndex> victims;       // Preempted in the nominal run, whether or not they return.
+  std::vector<TunnelIndex> down;       // After the nominal run, in the order of their setups.
+  std::vector<TunnelIndex> routeless;  // Those of `down` that have no path at any timing.
   // Several setups compete for bandwidth, and their timing may decide which succeed.
   bool has_race = false;
 

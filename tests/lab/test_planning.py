@@ -56,6 +56,16 @@ def test_a_dry_run_names_the_tunnels_that_the_request_then_preempts(create_lab):
     assert "--dry-run" in lab.run(*addition, 1, "--survive", expected_status=2).stderr
 
 
+def test_counts_that_a_race_decides_are_ranges(create_lab):
+    lab = create_lab(make_topology([make_link("a", "b", capacity_mbps=20_000), make_link("a", "c"),
+                                    make_link("c", "b")]))
+    for name, fields in [("first", {}), ("second", {}), ("direct", {"max_hops": 1})]:
+        lab.add_tunnel("a", name, "b", 6000, **fields)
+    assert lab.run_json("plan", "--cut", "a_b")["cuts"][0]["down_range"] == {"min": 1, "max": 3}
+    preview = lab.run_json("drain", "link", "a_b", "--dry-run", expected_status=1)
+    assert preview["staying_range"] == {"min": 1, "max": 3}
+
+
 @pytest.fixture
 def backup(create_lab, tmp_path):
     """A ring of four with 6G from r0 over r1 to r2, and 3G from r3 to r2."""

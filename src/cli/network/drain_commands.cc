@@ -121,6 +121,11 @@ void print_preview(const Json& document, std::string_view inexact_note) {
     print_line(
         fmt::format("Not exact: {}", document["unanswered"].empty() ? inexact_note : kIncompleteNetworkNote));
   }
+  if (document.contains("staying_range")) {
+    print_line(fmt::format("So {} to {} tunnels may stay.",
+                           document["staying_range"]["min"].get<std::size_t>(),
+                           document["staying_range"]["max"].get<std::size_t>()));
+  }
 }
 
 ExitStatus preview_drain(Application& application, const DrainOptions& options) {
@@ -134,6 +139,15 @@ ExitStatus preview_drain(Application& application, const DrainOptions& options) 
       {{"initial_tunnel_count", tunnels.size()},
        {"exact", !outlook.prediction.has_race && !outlook.has_pending_tunnels && unanswered.empty()},
        {"terminating_tunnels", encode_tunnels(outlook.terminating_tunnels)}});
+  if (outlook.prediction.has_race) {
+    const auto certain_count =
+        std::ranges::count_if(outlook.prediction.staying_tunnels, [](const auto& entry) {
+          const ReasonCode code = entry.second.reason.code;
+          return code != ReasonCode::kInsufficientBandwidth && code != ReasonCode::kDiversity &&
+                 code != ReasonCode::kSetupTimeout;
+        });
+    document["staying_range"] = {{"min", certain_count}, {"max", tunnels.size()}};
+  }
   for (Json& row : document["tunnels"] = encode_tunnels(tunnels, outlook.prediction.staying_tunnels)) {
     row["can_leave"] = !row.contains("reason");
   }

@@ -80,6 +80,11 @@ Json describe_failure(const NetworkModel& model, CutPredictor& predictor, const 
     add_totals("terminated", prediction.terminated);
   }
   cut["exact"] = !prediction.has_race;
+  if (prediction.has_race) {
+    std::erase_if(prediction.routeless, is_of_other_customer);
+    cut["down_range"] = {{"min", prediction.routeless.size()},
+                         {"max", prediction.down.size() + at_risk.size()}};
+  }
   add_list("down", prediction.down);
   add_list("at_risk", at_risk);
   cut["fullest_links"] = std::move(fullest_links);
@@ -136,6 +141,10 @@ void print_one_failure(const Json& document) {
                                                   {"PERCENT", "/reserved_percent"}});
   if (!cut["exact"].get<bool>()) {
     print_line(fmt::format("\nNot exact: {}", explain_inexact_cut(document)));
+  }
+  if (cut.contains("down_range")) {
+    print_line(fmt::format("So {} to {} tunnels may stay down.", cut["down_range"]["min"].get<std::size_t>(),
+                           cut["down_range"]["max"].get<std::size_t>()));
   }
 }
 

@@ -129,8 +129,9 @@ class PathRestorer {
         row.is_active = is_refused(row) && !unanswered_.contains(name.head_end) &&
                         (view != nullptr ? view->revision : kNoRevision) == get_initial_revision(name);
         row.is_missing = !row.goal.routes.path.empty();
-      } else if ((row.is_active = view != nullptr && !needs_new_lsp(view->spec, row.goal.request->spec))) {
-        has_progress |= record_state(row, *view);
+      } else {
+        row.is_active = view != nullptr && !needs_new_lsp(view->spec, row.goal.request->spec);
+        has_progress |= row.is_active && record_state(row, *view);
       }
     }
     return has_progress;

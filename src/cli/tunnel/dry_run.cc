@@ -74,15 +74,15 @@ void add_marginless_rows(const ChangeJob& job, RequestModel& model, const Router
     if (unanswered.contains(row.head_end)) {
       continue;
     }
-    if (results.standby_reasons.contains(index)) {
-      results.uncertain_rows.insert(index);
-    } else if (results.row_errors.contains(index) || results.down_reasons.contains(index)) {
+    if (results.row_errors.contains(index) || results.down_reasons.contains(index)) {
       if (!model.has_refusal_margin({.name = row.name, .head_end = row.head_end, .spec = row.spec})) {
         results.uncertain_rows.insert(index);
       }
-    } else if (!job.options.paths.empty() && !job.options.paths.contains({row.head_end, row.name}) &&
-               model.has_had_shortage()) {
-      results.uncertain_rows.insert(index);  // It was down in the backup, so the restore may release it.
+    } else if (results.standby_reasons.contains(index) ||
+               (!job.options.paths.empty() && !job.options.paths.contains({row.head_end, row.name}) &&
+                model.has_had_shortage())) {
+      // A missing standby has no margin, and the restore may release a tunnel that was down in the backup.
+      results.uncertain_rows.insert(index);
     } else if (needs_path(row, job.network) || job.options.is_backup) {
       admitted_rows.push_back(index);
     }

@@ -261,6 +261,7 @@ class ReleasePlanner {
   ReleasePlan make_swaps(PathRearranger& rearranger) {
     const std::set<TunnelIndex> indexes = rearranger.keep_cycles();
     std::vector<Step> steps;
+    steps.reserve(indexes.size());
     for (const TunnelIndex index : indexes) {
       steps.push_back({.index = index, .layout = rearranger.get_layout(index)});
     }
