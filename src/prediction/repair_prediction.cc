@@ -68,7 +68,7 @@ FailurePrediction RepairPredictor::predict_repair(const PredictionOptions& optio
   do {
     RandomSchedule schedule(head_ends);
     for (const TunnelIndex index : unprotected_tunnels) {
-      schedule.schedule_review(index, /*delay=*/1);
+      schedule.schedule_review(index, /*delay=*/prediction.run_count % 2 == 0 ? 1 : 0);
     }
     schedule.run_until_stable([](TunnelIndex /*index*/) { return true; });
     std::vector<TunnelIndex> lost_tunnels = head_ends.list_down_tunnels();

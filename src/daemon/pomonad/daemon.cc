@@ -178,7 +178,12 @@ void Daemon::start_waiting_reload() {
   }
   running_reload_handlers_ = std::exchange(waiting_reload_handlers_, {});
   file_reader_.submit_job([this, current = configuration_, file = config_file_] {
-    return [this, next = load_next_configuration(current, file)] {
+    const TimePoint read_time = read_monotonic_clock();
+    auto loaded = load_next_configuration(current, file);
+    if (loaded) {
+      loaded->transport.read_time = read_time;
+    }
+    return [this, next = std::move(loaded)] {
       next ? submit_configuration(*next) : refuse_reload({ErrorCode::kInvalidRequest, next.error()});
     };
   });
@@ -265,8 +270,16 @@ void Daemon::finish_reload(const Reply& reply) {
     if (!stored) {
       log_.write_entry(LogLevel::kError, "reload_not_recorded", stored.error());
     }
-    transport_.wait_for_key_proofs([this, reply] {
-      answer_reload(reply);
+    Reply verdict = reply;
+    if (reply && !stored && reload_recorder_.has_record()) {
+      verdict =
+          make_error(ErrorCode::kStorageFailure,
+                     "the file is in force, but a start would return to the previous configuration; reload "
+                     "again once the disk works: " +
+                         stored.error());
+    }
+    transport_.wait_for_key_proofs([this, verdict] {
+      answer_reload(verdict);
       loop_.schedule_api_handlers();
     });
   });

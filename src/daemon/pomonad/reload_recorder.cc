@@ -14,6 +14,7 @@ ReloadRecorder::ReloadRecorder(boost::asio::io_context& io, std::filesystem::pat
     : data_directory_(std::move(data_directory)), timer_(io), writer_(io), syncer_(io) {}
 
 void ReloadRecorder::store_pending_reload() {
+  *has_record_ = true;
   ++attempt_number_;
   run_operation(writer_, std::bind_front(activate_spare_record, data_directory_), [this](const Result&) {
     run_operation(syncer_, std::bind_front(sync_refused_reload, data_directory_), [](const Result&) {});
@@ -23,8 +24,13 @@ void ReloadRecorder::store_pending_reload() {
 void ReloadRecorder::store_verdict(RouterConfig accepted, std::optional<FileRefusal> refusal,
                                    ResultHandler handle_result) {
   handle_result_ = std::move(handle_result);
-  start_attempt(
-      std::bind_front(store_refused_reload, data_directory_, std::move(accepted), std::move(refusal)));
+  start_attempt([directory = data_directory_, accepted = std::move(accepted), refusal = std::move(refusal),
+                 has_record = has_record_] {
+    Result result = store_refused_reload(directory, accepted, refusal);
+    std::error_code error;
+    *has_record = exists(directory / kRefusedReloadFileName, error) || error;
+    return result;
+  });
   start_timer(kRecordTimeout, [this] {
     report_result(tl::unexpected(fmt::format("{}: the disk did not answer within {} s",
                                              data_directory_.string(), kRecordTimeout.count())));

@@ -4,6 +4,7 @@
 
 #include <utility>  // Asio 1.74 uses std::exchange without including its header.
 
+#include <atomic>
 #include <boost/asio/steady_timer.hpp>
 
 #include "daemon/http/background_worker.h"
@@ -25,6 +26,9 @@ class ReloadRecorder {
   // on the disk, at the first failure, or at a timeout. A failed attempt is repeated until one succeeds.
   void store_verdict(RouterConfig accepted, std::optional<FileRefusal> refusal, ResultHandler handle_result);
 
+  // Whether a start may find a record, and so keep the previous configuration.
+  [[nodiscard]] bool has_record() const { return *has_record_; }
+
  private:
   using Operation = std::function<Result()>;
 
@@ -36,6 +40,8 @@ class ReloadRecorder {
   void start_timer(Duration delay, std::function<void()> handle_expiry);
 
   std::filesystem::path data_directory_;
+  // The writer updates it after each verdict.
+  std::shared_ptr<std::atomic<bool>> has_record_ = std::make_shared<std::atomic<bool>>(false);
   std::uint64_t attempt_number_ = 0;
   ResultHandler handle_result_;
   boost::asio::steady_timer timer_;

@@ -34,7 +34,10 @@ void Transport::apply_settings(TransportSettings settings) {
     stream.link = link.name;
     stream.emulated_delay = link.emulated_delay;
     stream.emulated_loss_probability = link.emulated_loss_probability;
-    apply_emulation_state(id, link.emulated_state.value_or(stream.emulated_state), read_monotonic_clock());
+    const bool is_outdated = stream.emulated_state_time > settings_.read_time;
+    apply_emulation_state(
+        id, is_outdated ? stream.emulated_state : link.emulated_state.value_or(stream.emulated_state),
+        read_monotonic_clock());
   }
   update_streams();
 }
@@ -121,6 +124,7 @@ void Transport::apply_due_emulation_states() {
 void Transport::apply_emulation_state(LinkId link, EmulationState state, TimePoint time) {
   const StreamId id = link;
   Stream& stream = streams_.at(id);
+  stream.emulated_state_time = time;
   const bool was_up = stream.emulated_state == EmulationState::kUp;
   // Only the return of a signal is visible to an end. After a silent cut it keeps its retry schedule.
   if (std::exchange(stream.emulated_state, state) == EmulationState::kSignal && stream.dialer) {

@@ -32,6 +32,7 @@ struct TransportSettings {
   std::map<std::string, Endpoint> replicas;
   Duration hold_time = Timers().hold_time;
   std::size_t max_unauthenticated_connections = 256;
+  TimePoint read_time = kNever;  // A link keeps an emulation state that has been set since.
 };
 
 class Transport : private Connection::Listener {
@@ -118,6 +119,7 @@ class Transport : private Connection::Listener {
     Connection* connection = nullptr;
     Duration emulated_delay{};
     EmulationState emulated_state = EmulationState::kUp;
+    TimePoint emulated_state_time = TimePoint::min();
     double emulated_loss_probability = 0;
     TimePoint signal_loss_time = kNever;  // While a loss of signal closes a link that has worked until then.
     std::string peer;

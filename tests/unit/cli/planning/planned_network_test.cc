@@ -135,12 +135,7 @@ class RandomPlanTrial : public RandomNetwork<PlannedNetworks> {
 
   // Returns whether the answer was called exact or safe.
   bool run_trial() {
-    const std::vector<ScenarioLink> links = draw_links();
-    start_network(links);
-    add_tunnels(4 + draw_number(16));
-    if (seed_ % 4 == 3 || draw_chance(2)) {
-      cut_link(links.back().name);
-    }
+    const std::vector<ScenarioLink> links = start_random_network();
     switch (seed_ % 4) {
       case 0:
         return compare_table(draw_orders(), seed_).is_exact;
@@ -154,6 +149,29 @@ class RandomPlanTrial : public RandomNetwork<PlannedNetworks> {
   }
 
  private:
+  std::vector<ScenarioLink> start_random_network() {
+    std::vector<ScenarioLink> links = draw_links();
+    start_network(links);
+    add_tunnels(4 + draw_number(16));
+    if (seed_ % 4 == 3 || draw_chance(2)) {
+      cut_link(links.back().name);
+    }
+    return links;
+  }
+
+  // Returns the tunnels that lack a path or a standby path afterwards.
+  std::set<TunnelName> repair_and_list_losses(const std::string& link) {
+    wait_for_convergence();
+    repair_link(link);
+    std::set<TunnelName> names;
+    for (const TunnelView& tunnel : read_network().tunnels) {
+      if (!tunnel.is_up || tunnel.standby_reason) {
+        names.insert({tunnel.head_end, tunnel.name});
+      }
+    }
+    return names;
+  }
+
   TunnelRequestTable draw_orders() {
     std::vector<TunnelRequest> rows;
     for (const TunnelView& tunnel : read_network().tunnels) {
@@ -177,16 +195,17 @@ class RandomPlanTrial : public RandomNetwork<PlannedNetworks> {
     if (spec.bandwidth_mbps == 0) {
       return false;
     }
-    const FailurePrediction without_sale = RepairPredictor(state, {}).predict_repair({});
+    // The same network without the sale loses these tunnels, or may lose them.
+    RandomPlanTrial control(seed_);
+    control.start_random_network();
+    std::set<TunnelName> expected_losses = control.repair_and_list_losses(link);
     const NetworkModel model(state);
-    add_tunnel("a/sale", spec);
-    repair_link(link);
-    for (const TunnelView& tunnel : read_network().tunnels) {
-      const std::optional<TunnelIndex> index = model.find_tunnel(tunnel.head_end, tunnel.name);
-      EXPECT_TRUE((tunnel.is_up && !tunnel.standby_reason) ||
-                  (index && without_sale.at_risk.contains(*index)))
-          << tunnel.name;
+    const FailurePrediction without_sale = RepairPredictor(state, {}).predict_repair({});
+    for (const auto& [index, loss_count] : without_sale.at_risk) {
+      expected_losses.insert(model.get_tunnels()[index].get_name());
     }
+    add_tunnel("a/sale", spec);
+    EXPECT_THAT(repair_and_list_losses(link), testing::IsSubsetOf(expected_losses));
     return true;
   }
 };
