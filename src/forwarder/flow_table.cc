@@ -160,12 +160,15 @@ std::vector<FlowChange> FlowTable::take_changes(const PortNumbers& ports, bool i
   return changes;
 }
 
+bool FlowTable::needs_port(const std::string& name) const {
+  const auto uses_port = [&](const auto& element) { return get_port_name(element.second) == name; };
+  return (name == options_.host_port && !tunnels_by_prefix_.empty()) ||
+         std::ranges::any_of(tunnel_entries_, uses_port) || std::ranges::any_of(label_entries_, uses_port);
+}
+
 const std::set<std::string>& FlowTable::update_missing_ports(const PortNumbers& ports) {
   std::erase_if(missing_ports_, [&](const std::string& name) {
-    const auto uses_port = [&](const auto& element) { return get_port_name(element.second) == name; };
-    return ports.contains(name) ||
-           (name != options_.host_port && std::ranges::none_of(tunnel_entries_, uses_port) &&
-            std::ranges::none_of(label_entries_, uses_port));
+    return ports.contains(name) || (name != options_.host_port && !needs_port(name));
   });
   return missing_ports_;
 }

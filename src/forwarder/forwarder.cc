@@ -133,7 +133,7 @@ void Forwarder::run_tick() {
     confirm_mirror();
   }
   program_switch();
-  if (std::string error = programmer_.find_error(); !error.empty()) {
+  if (std::string error = programmer_.find_error(now); !error.empty()) {
     set_switch_error(std::move(error));
   }
   if (const std::size_t count = programmer_.take_foreign_change_count(); count > 0) {
@@ -152,7 +152,7 @@ void Forwarder::program_switch() {
   switch_.write_bytes(programmer_.take_output(read_steady_clock()));
   send_acknowledgment();
   if (programmer_.take_verification()) {
-    set_switch_error(programmer_.find_error());
+    set_switch_error(programmer_.find_error(read_steady_clock()));
   }
 }
 

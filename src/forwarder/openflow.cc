@@ -65,6 +65,10 @@ constexpr std::uint8_t kInitialTtl = 255;
 constexpr std::size_t kAlignment = 8;
 constexpr std::size_t kMinPortBytes = 40;
 constexpr std::size_t kPortNameOffset = 16;
+constexpr std::size_t kPortConfigOffset = 32;
+constexpr std::size_t kPortStateOffset = 36;
+constexpr std::uint32_t kBlockingPortConfigFlags = 0b100101;  // PORT_DOWN, NO_RECV and NO_FWD.
+constexpr std::uint32_t kLinkDownFlag = 1;
 constexpr std::size_t kFieldHeaderBytes = 4;
 constexpr std::size_t kMatchHeaderBytes = 4;
 constexpr std::size_t kUpdateMatchOffset = 24;
@@ -318,7 +322,9 @@ std::optional<Port> take_port(std::string_view& bytes) {
     return std::nullopt;
   }
   const std::string_view name = bytes.substr(kPortNameOffset, kMaxPortNameBytes);
-  Port port{decode_number<4>(bytes, 0), std::string(name.substr(0, name.find('\0')))};
+  Port port{decode_number<4>(bytes, 0), std::string(name.substr(0, name.find('\0'))),
+            (decode_number<4>(bytes, kPortConfigOffset) & kBlockingPortConfigFlags) != 0 ||
+                (decode_number<4>(bytes, kPortStateOffset) & kLinkDownFlag) != 0};
   bytes.remove_prefix(byte_count);
   return port;
 }

@@ -84,6 +84,7 @@ std::string encode_flow_count_request();
 struct Port {
   PortNumber number = 0;
   std::string name;
+  bool is_down = false;  // It has no link, or is configured not to receive or not to forward.
 };
 
 struct IgnoredMessage {};

@@ -10,6 +10,8 @@ namespace {
 // Deletions can wait, so they delay the other changes of a round only briefly.
 constexpr std::size_t kMaxExpiriesPerRound = FlowReconciler::kMaxBundleSize / 2;
 constexpr Duration kMinLeaseDelayAllowance = std::chrono::milliseconds(500);
+// After a cut, the router removes the entries of the link, and they linger, within this time.
+constexpr Duration kPortDownTimeout = std::chrono::seconds(5);
 // Beyond this number between two confirmations, another program undoes each correction, so rounds are paced.
 constexpr std::size_t kMaxCorrectionCount = 100;
 constexpr Duration kPacedRoundInterval = std::chrono::milliseconds(100);
@@ -36,6 +38,7 @@ void SwitchProgrammer::handle_disconnected() {
   output_.clear();
   port_names_.clear();
   ports_.clear();
+  port_down_times_.clear();
 }
 
 std::string SwitchProgrammer::take_output(TimePoint now) {
@@ -125,36 +128,42 @@ tl::expected<void, std::string> SwitchProgrammer::handle_message(const openflow:
                                                                  TimePoint now) {
   tl::expected<void, std::string> result;
   std::visit(
-      Overloaded{[](const openflow::IgnoredMessage& /*message*/) {},
-                 [&](const openflow::EchoRequest& request) {
-                   output_ += openflow::encode_echo_reply(request.transaction_id, request.payload);
-                 },
-                 [&](const openflow::PortList& list) {
-                   for (const openflow::Port& port : list.ports) {
-                     update_port(port, /*is_deleted=*/false);
-                   }
-                 },
-                 [&](const openflow::PortStatus& status) { update_port(status.port, status.is_deleted); },
-                 [&](const openflow::FlowUpdates& updates) { result = handle_updates(updates); },
-                 [&](const openflow::FlowCounts& counts) {
-                   if (state_ == State::kPreparingLease) {
-                     result = finish_lease(counts, now);
-                   }
-                 },
-                 [&](const openflow::TableFull& error) { result = handle_full_table(error.change_index); },
-                 [&](const openflow::BundleCommitted& /*message*/) {
-                   if (state_ == State::kCommitting) {
-                     state_ = State::kIdle;
-                     reconciler_.record_commit(round_->bundles.front());
-                     round_->bundles.pop_front();
-                   }
-                 }},
+      Overloaded{
+          [](const openflow::IgnoredMessage& /*message*/) {},
+          [&](const openflow::EchoRequest& request) {
+            output_ += openflow::encode_echo_reply(request.transaction_id, request.payload);
+          },
+          [&](const openflow::PortList& list) {
+            for (const openflow::Port& port : list.ports) {
+              update_port(port, /*is_deleted=*/false, now);
+            }
+          },
+          [&](const openflow::PortStatus& status) { update_port(status.port, status.is_deleted, now); },
+          [&](const openflow::FlowUpdates& updates) { result = handle_updates(updates); },
+          [&](const openflow::FlowCounts& counts) {
+            if (state_ == State::kPreparingLease) {
+              result = finish_lease(counts, now);
+            }
+          },
+          [&](const openflow::TableFull& error) { result = handle_full_table(error.change_index); },
+          [&](const openflow::BundleCommitted& /*message*/) {
+            if (state_ == State::kCommitting) {
+              state_ = State::kIdle;
+              reconciler_.record_commit(round_->bundles.front());
+              round_->bundles.pop_front();
+            }
+          }},
       message);
   return result;
 }
 
 // A port that only goes down or up keeps its flows. Truncated names can be equal, and then name no port.
-void SwitchProgrammer::update_port(const openflow::Port& port, bool is_deleted) {
+void SwitchProgrammer::update_port(const openflow::Port& port, bool is_deleted, TimePoint now) {
+  if (port.is_down && !is_deleted) {
+    port_down_times_.try_emplace(port.number, now);
+  } else {
+    port_down_times_.erase(port.number);
+  }
   const std::string old_name = std::exchange(port_names_[port.number], port.name);
   if (is_deleted) {
     port_names_.erase(port.number);
@@ -203,7 +212,7 @@ tl::expected<void, std::string> SwitchProgrammer::handle_full_table(std::size_t 
   return {};
 }
 
-std::string SwitchProgrammer::find_error() {
+std::string SwitchProgrammer::find_error(TimePoint now) {
   if (state_ == State::kDisconnected || state_ == State::kListing) {
     return {};
   }
@@ -215,6 +224,12 @@ std::string SwitchProgrammer::find_error() {
                            : fmt::format("; OpenFlow limits a port's name to {} bytes, so give the port a "
                                          "shorter name, and pass it with --port",
                                          openflow::kMaxPortNameBytes));
+  }
+  for (const auto& [number, down_time] : port_down_times_) {
+    if (const std::string& name = port_names_.at(number);
+        down_time + kPortDownTimeout <= now && table_.needs_port(name)) {
+      return fmt::format("the port {} is down, so its traffic is dropped", name);
+    }
   }
   if (has_deferred_flows_) {
     return "a flow table of the switch is full, so the traffic of some tunnels is dropped; raise its "

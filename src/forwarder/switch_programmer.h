@@ -33,7 +33,7 @@ class SwitchProgrammer {
   // The number of flows in which other programs have made the switch differ since the last call.
   [[nodiscard]] std::size_t take_foreign_change_count() { return std::exchange(foreign_change_count_, 0); }
   // Says why the switch cannot be made equal to the table, or is empty.
-  [[nodiscard]] std::string find_error();
+  [[nodiscard]] std::string find_error(TimePoint now);
 
  private:
   enum class State : std::uint8_t { kDisconnected, kListing, kIdle, kCommitting, kPreparingLease };
@@ -48,7 +48,7 @@ class SwitchProgrammer {
   void start_round(TimePoint now);
   // Returns false if the round has no further step.
   bool start_step(TimePoint now);
-  void update_port(const openflow::Port& port, bool is_deleted);
+  void update_port(const openflow::Port& port, bool is_deleted, TimePoint now);
   tl::expected<void, std::string> handle_updates(const openflow::FlowUpdates& message);
   tl::expected<void, std::string> finish_lease(const openflow::FlowCounts& message, TimePoint now);
   tl::expected<void, std::string> handle_full_table(std::size_t change_index);
@@ -60,6 +60,7 @@ class SwitchProgrammer {
   std::string output_;
   std::map<openflow::PortNumber, std::string> port_names_;
   PortNumbers ports_;
+  std::map<openflow::PortNumber, TimePoint> port_down_times_;
   bool needs_all_flows_ = true;
   bool has_deferred_flows_ = false;  // At the end of the latest complete round.
 

@@ -176,6 +176,20 @@ def test_the_time_of_a_dead_forwarder_is_not_counted_as_up(lab, processes):
 
 
 @needs_switch
+def test_check_names_a_port_that_is_down_and_a_new_router_without_a_forwarder(lab, processes):
+    run_ofctl(lab, "r2", "mod-port", "edge", "no-forward")
+    wait_until(lambda: "the port edge is down" in get_switch_error(lab, "r2"))
+    run_ofctl(lab, "r2", "mod-port", "edge", "forward")
+    lab.run("check", "--wait")
+
+    processes.kill_process("r2", "forward")
+    lab.run("lab", "kill", "r2")
+    lab.run("lab", "start", "r2", "--disk", "empty")
+    wait_until(lambda: lab.fetch("r0", "tunnels/video")["state"] == "up")
+    assert "r2 has no forwarder" in lab.run("check", "--wait", expected_status=1).stdout
+
+
+@needs_switch
 def test_a_burst_of_foreign_flows_that_pauses_the_monitor_is_removed(lab):
     path = lab.directory / "flows"
     path.write_text("".join(f"table=3,metadata={index},actions=drop\n" for index in range(20_000)))

@@ -9,6 +9,7 @@
 #include "cli/network/live_network.h"
 #include "cli/network/orphaned_names.h"
 #include "cli/network/router_reports.h"
+#include "cli/network/switch_audit.h"
 #include "formats/placement/replica_placement.h"
 
 namespace pomona {
@@ -69,11 +70,7 @@ std::vector<verify::Violation> audit_rollout(Application& application, const Dep
   return violations;
 }
 
-void audit_orphans(Application& application, const std::vector<std::string>& routers,
-                   DeploymentAudit& audit) {
-  RouterErrors unanswered;
-  const ReportedNetwork network = read_live_routers(
-      application, query_routers(application, routers, make_links_call(false), unanswered), unanswered);
+void audit_orphans(Application& application, const ReportedNetwork& network, DeploymentAudit& audit) {
   const auto is_read = [&](const LinkView& link) { return network.links.contains(link.neighbor); };
   const bool has_all_links = network.links.size() == application.get_inventory().routers.size() &&
                              std::ranges::all_of(network.links, [&](const auto& entry) {
@@ -117,13 +114,7 @@ DeploymentAudit audit_deployment(Application& application, const std::vector<std
     if (requires_redundancy) {
       audit.violations = audit_rollout(application, plan, statuses, unanswered);
     }
-    for (const auto& [router, status] : statuses) {
-      if (!status.switch_error.value_or("").empty()) {
-        audit.violations.push_back(
-            {std::string(verify::kForwarding),
-             fmt::format("the switch of {} is unverified: {}", router, *status.switch_error)});
-      }
-    }
+    std::ranges::move(list_unverified_switches(statuses), std::back_inserter(audit.violations));
     if (!audit.violations.empty() && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kRedundancyPollInterval);
       continue;
@@ -136,7 +127,12 @@ DeploymentAudit audit_deployment(Application& application, const std::vector<std
       std::ranges::move(list_shared_domains(plan, router, list_replica_names(status)),
                         std::back_inserter(audit.shared_copies));
     }
-    audit_orphans(application, routers, audit);
+    RouterErrors unread_routers;
+    const ReportedNetwork network = read_live_routers(
+        application, query_routers(application, routers, make_links_call(false), unread_routers),
+        unread_routers);
+    audit_orphans(application, network, audit);
+    std::ranges::move(list_missing_forwarders(statuses, network), std::back_inserter(audit.violations));
     if (requires_redundancy) {
       record_rollout(application);
     }

@@ -85,9 +85,18 @@ TEST_F(SwitchProgrammerTest, PortsWithOneTruncatedNameAreNotUsed) {
   programmer.get_table().set_entry({ForwardingAction::kSwap, {"b", "t"}, {}, 20, name, 30});
   EXPECT_TRUE(programmer.handle_message(openflow::PortStatus{{3, name}}, now));
   EXPECT_EQ(deliver_message(openflow::PortStatus{{4, name}}), "");
-  EXPECT_THAT(programmer.find_error(), HasSubstr("15 bytes"));
+  EXPECT_THAT(programmer.find_error(now), HasSubstr("15 bytes"));
   EXPECT_NE(deliver_message(openflow::PortStatus{{4, name}, /*is_deleted=*/true}), "");
-  EXPECT_EQ(programmer.find_error(), "");
+  EXPECT_EQ(programmer.find_error(now), "");
+}
+
+TEST_F(SwitchProgrammerTest, PortThatStaysDownIsAnErrorWhileAnEntryNeedsIt) {
+  commit_lease();
+  EXPECT_EQ(deliver_message(openflow::PortStatus{{2, "east", /*is_down=*/true}}), "");
+  EXPECT_EQ(programmer.find_error(now + 1min), "");
+  programmer.get_table().set_entry({ForwardingAction::kSwap, {"b", "t"}, {}, 20, "east", 30});
+  EXPECT_EQ(programmer.find_error(now + kEntryLingerTime), "");
+  EXPECT_THAT(programmer.find_error(now + 1min), HasSubstr("the port east is down"));
 }
 
 TEST_F(SwitchProgrammerTest, EndlessCorrectionsArePacedAndReported) {
@@ -98,7 +107,7 @@ TEST_F(SwitchProgrammerTest, EndlessCorrectionsArePacedAndReported) {
     deliver_message(openflow::BundleCommitted{});
   }
   EXPECT_EQ(correction_count, 101);
-  EXPECT_THAT(programmer.find_error(), HasSubstr("another program"));
+  EXPECT_THAT(programmer.find_error(now), HasSubstr("another program"));
   EXPECT_NE(programmer.take_output(now + 1s), "");
 }
 
