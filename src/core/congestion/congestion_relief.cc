@@ -153,6 +153,7 @@ ReliefState CongestionRelief::export_state(LinkId link) const {
 }
 
 void CongestionRelief::import_state(LinkId link, const ReliefState& state) {
+  links_.erase(link);  // The links that the imported graph has gained are no trigger.
   load_levels_mbps_[link] = state.load_level_mbps;
   update_excess(link);
   if (const auto congested = congested_links_.find(link); congested != congested_links_.end()) {

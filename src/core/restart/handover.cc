@@ -99,6 +99,7 @@ tl::expected<void, std::string> import_handover(const HandoverModules& modules, 
   return import_records(*handover, modules.link_state.get_records(), modules.context.now.wall)
       .and_then([&] { return modules.signaling.import_hops(*handover); })
       .and_then([&] {
+        import_loads(modules, *handover);
         // No neighbor has seen the records that this replaces. The head-end has no tunnel yet, so the links
         // that its graph gains move none.
         modules.link_state.reconfigure(modules.settings);
@@ -106,7 +107,7 @@ tl::expected<void, std::string> import_handover(const HandoverModules& modules, 
         return modules.head_end.import_tunnels(*handover);
       })
       .map([&] {
-        import_loads(modules, *handover);
+        import_relief(modules, *handover);
         modules.forwarding.import_state(*handover);
         // The reservations have not changed.
         std::erase_if(modules.context.output.events,

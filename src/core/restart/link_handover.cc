@@ -63,13 +63,10 @@ void import_load(const HandoverModules& modules, LinkId link, const wire::Handov
   LoadFeed::LinkState feed{.sampled_at = modules.context.now.monotonic,
                            .expiry = encoded.has_load_expiry() ? decode_time(encoded.load_expiry()) : kNever,
                            .peak_mbps = encoded.load_mbps()};
-  ReliefState relief{encoded.load_mbps()};
   if (const wire::HandoverLoad& load = encoded.load(); encoded.has_load()) {
     feed = {decode_time(load.sample_time()), feed.expiry, load.peak_mbps(), decode_time(load.peak_expiry())};
-    relief = {load.level_mbps(), decode_time(load.retry_time())};
   }
   modules.congestion.get_load_feed().import_state(link, encoded.load_mbps(), feed);
-  modules.congestion.get_relief().import_state(link, relief);
 }
 
 void export_history(const LinkHistory& history, wire::HandoverLink& encoded) {
@@ -146,6 +143,16 @@ void import_loads(const HandoverModules& modules, const wire::Handover& handover
     if (encoded.has_load() || encoded.load_mbps() != 0) {
       import_load(modules, id, encoded);
     }
+  }
+}
+
+void import_relief(const HandoverModules& modules, const wire::Handover& handover) {
+  for (const wire::HandoverLink& encoded : handover.links()) {
+    const wire::HandoverLoad& load = encoded.load();
+    modules.congestion.get_relief().import_state(
+        make_link_id(encoded.name()), encoded.has_load()
+                                          ? ReliefState{load.level_mbps(), decode_time(load.retry_time())}
+                                          : ReliefState{encoded.load_mbps()});
   }
 }
 

@@ -6,9 +6,10 @@
 namespace pomona {
 
 void export_links(const HandoverModules& modules, wire::Handover& handover);
-// The first precedes the import of the hops, and the second follows it.
+// The hops follow the adjacencies, and precede the loads. The relief follows the first graph.
 void import_adjacencies(const HandoverModules& modules, const wire::Handover& handover,
                         const ImportCallbacks& callbacks);
 void import_loads(const HandoverModules& modules, const wire::Handover& handover);
+void import_relief(const HandoverModules& modules, const wire::Handover& handover);
 
 }  // namespace pomona

@@ -301,6 +301,20 @@ TEST_F(Restart, KeepsTheDampingOfALink) {
   EXPECT_TRUE(get_link("ab").is_unstable);
 }
 
+// A record without the load would look like a relieved link, which starts a reoptimization.
+TEST_F(Restart, AdvertisesNoLowerLoad) {
+  start_network(make_diamond());
+  set_load("bd", 500);
+  wait_for_convergence();
+  EXPECT_EQ(
+      get_outcome(run_command("a", PutTunnel{"t", {"d", 100}, {}, RestoreOptions{.path = {"ac", "cd"}}})),
+      "ok");
+  restart_without_outage("b");
+  run_for(5s);
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cd"));
+  EXPECT_EQ(get_outcome(run_command("a", ReoptimizeTunnels{})), "ok");
+}
+
 TEST_F(Restart, KeepsAHoldDown) {
   start_network(make_diamond());
   add_tunnel("a/t", {"d", 100});
