@@ -82,6 +82,7 @@ Holding only one tunnel of a cycle, and moving the others make-before-break, wou
 
 About two thirds of the restores end with status 0 in each version. The others have a cut link, a new tunnel in the way, or need a swap.
 
-**Open.** The remaining trials that were traced had all been interrupted during the first writes. A tunnel that was down before the restore then gets, 10 s later, a path by preempting a lower priority, with the help of
-bandwidth that the writes have freed. That is what it does after any deletion. A hold without an end would prevent it, but would leave the tunnel down for good after an interruption.
+**Open.** With drains too, 7 of 4,000 further trials failed. In each, a tunnel of a higher priority had been down before the restore, and the restore did not reach the backup's state: five were interrupted, and two had a row that
+did not fit. When its hold ends, that tunnel gets a path by preempting, with the help of bandwidth that the writes have freed. That is what it does after any deletion.
+A hold without an end would prevent it, but would leave the tunnel down for good after an interruption. The next step is to put the first writes through the same check as the plan's rounds.
 `KnownSeedRestores.StillLetAHeldTunnelPreemptAfterAnInterruption` expects one such failure.

@@ -460,19 +460,22 @@ TEST_F(ChangePredictions, NameATunnelWhoseOnlyNewLinkInheritsTheDrainOfARemovedO
 }
 
 // On the slower detour, each tunnel needs the link from b to c that the one before it leaves.
-TEST_F(ChangePredictions, PassMovesThatEachNeedWhatTheLastHasFreed) {
+class DependentMoves : public ChangePredictions, public testing::WithParamInterface<std::uint32_t> {};
+
+// The parameter is the length of the chain.
+TEST_P(DependentMoves, PassIfEachNeedsWhatTheLastHasFreed) {
   std::vector<ScenarioLink> links{
       {.name = "ab", .capacity_mbps = 9000, .admin_groups = {"all"}},
       {.name = "ab2", .capacity_mbps = 9000, .metric = 20, .delay = 2ms, .admin_groups = {"all"}},
       {.name = "ha", .capacity_mbps = 9000, .admin_groups = {"all"}}};
-  for (std::uint32_t index = 0; index <= 3; ++index) {
+  for (std::uint32_t index = 0; index <= GetParam(); ++index) {
     links.push_back({.name = "bc" + std::to_string(index),
                      .metric = 50 - index,
                      .delay = 1ms * index,
                      .admin_groups = {"g" + std::to_string(index), "g" + std::to_string(index + 1)}});
   }
   start_network(links);
-  for (std::uint32_t index = 1; index <= 3; ++index) {
+  for (std::uint32_t index = 1; index <= GetParam(); ++index) {
     add_tunnel("h/t" + std::to_string(index),
                {.tail_end = "c",
                 .bandwidth_mbps = 600,
@@ -482,6 +485,8 @@ TEST_F(ChangePredictions, PassMovesThatEachNeedWhatTheLastHasFreed) {
 
   EXPECT_THAT(check_change(0, [](TopologyLink& link) { link.reservable_mbps = 1; }), IsEmpty());
 }
+
+INSTANTIATE_TEST_SUITE_P(Lengths, DependentMoves, testing::Values(3U, 12U));
 
 // A network with loads, diverse pairs and four priorities. An earlier cut has left some tunnels down.
 // Below this seed it has six routers, and each trial concerns the link ab. From it on, the size, the SRLGs,
