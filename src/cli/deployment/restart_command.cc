@@ -16,6 +16,10 @@ namespace {
 using RestartClock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kRestartPollInterval(10);
+// A router of 0.3.0 finishes its running query of records while it is silent. So its restart waits until this
+// many probes in a row have not queued behind a query of that length.
+constexpr int kQuickProbeCount = 2;
+constexpr std::chrono::milliseconds kMaxProbeTime(300);
 
 struct RestartOptions {
   std::string router;
@@ -53,7 +57,15 @@ class RouterRestart {
     if (has_open_call_ || is_finished()) {
       return;
     }
-    if (old_status_ && !is_requested_) {
+    if (old_status_ && !old_status_->counters.contains("restarts_given_up") &&
+        quick_probe_count_ < kQuickProbeCount) {
+      awaited_ = "a report is running there, which its restart would wait for";
+      send_call(router_, make_changes_call({.limit = 1}),
+                [this, deadline = RestartClock::now() + kMaxProbeTime](const ApiResult<ChangeList>& changes) {
+                  quick_probe_count_ = changes && RestartClock::now() < deadline ? quick_probe_count_ + 1 : 0;
+                  awaited_ = changes ? awaited_ : changes.error().message;
+                });
+    } else if (old_status_ && !is_requested_) {
       send_call(router_, make_command_call(RestartRouter{}), [this](const Reply& reply) {
         // Without an answer, the status shows whether the restart has begun.
         is_requested_ = reply || reply.error().code == ErrorCode::kUnavailable;
@@ -128,6 +140,7 @@ class RouterRestart {
   RestartClock::time_point start_time_ = RestartClock::now();
   std::optional<StatusView> old_status_;
   std::optional<StatusView> new_status_;
+  int quick_probe_count_ = 0;
   bool is_requested_ = false;
   bool has_open_call_ = false;
   std::string awaited_;

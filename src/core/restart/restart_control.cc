@@ -149,6 +149,7 @@ void RestartControl::set_announced(bool is_announced) {
 }
 
 void RestartControl::give_up() {
+  ++given_up_count_;
   phase_ = Phase::kIdle;
   next_check_time_ = kNever;
   error_ =
@@ -175,6 +176,7 @@ void RestartControl::fill_status(StatusView& status) const {
                            return retained && retained->is_imported;
                          });
   status.restart_error = error_;
+  status.counters["restarts_given_up"] = given_up_count_;
   status.counters["handovers_imported"] = takeover_end_ == TimePoint::min() ? 0 : 1;
 }
 

@@ -68,6 +68,7 @@ class RestartControl {
   std::string last_obstacle_;
   std::string error_;  // Why the last restart was given up.
   std::uint64_t synced_sequence_ = 0;
+  std::uint64_t given_up_count_ = 0;
 };
 
 }  // namespace pomona
