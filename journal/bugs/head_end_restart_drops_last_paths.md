@@ -4,4 +4,5 @@ Status: fixed
 - **Symptom:** After a restart, down tunnels lost their last paths and stayed down, a hold-down ended, the next loss made an unstable link stable, and a second restart moved tunnels.
 - **Cause:** The handover had only what keeps an LSP up. A down tunnel was loaded as after a crash, and any scheduled review became a reoptimization of all tunnels.
 - **Fix:** It now has each restoration, reason, penalty, load, damper and scheduled move: see [the design](../restart.md#a-restart-changes-nothing).
+- **After a crash:** a down tunnel's [earlier path](../earlier-paths.md) is saved too. The test is `EarlierPath.OfADownTunnelOutlivesACrash`.
 - **Test:** `RestartDifferential`, `HandoverFields`, `Restart.KeepsAHoldDown`, `Restart.KeepsTheDampingOfALink` and `Restart.StartsNoReoptimizationWhileAStandbyPathIsMissing` fail without the fix.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "core/paths/best_values.h"
 #include "core/paths/edge_filter.h"
 #include "core/paths/protected_pair.h"
 
@@ -61,6 +62,45 @@ RiskSet collect_shared_links(const Graph& graph, std::span<const std::span<const
     }
   }
   return {links, {}};
+}
+
+// Returns how many paths without a common link join the ends of `query`, whatever their bandwidth, up to
+// `max_count`.
+std::size_t count_disjoint_paths(const Graph& graph, const PathQuery& query, std::size_t max_count) {
+  absl::flat_hash_set<EdgeIndex> used_edges;
+  std::size_t count = 0;
+  for (std::vector<EdgeIndex> tree_edges; count < max_count; ++count) {
+    const auto add_hop = [&](std::int64_t hop_count, EdgeIndex edge) {
+      return graph.get_edge(edge).is_usable && !used_edges.contains(edge) ? hop_count + 1 : kNotReached;
+    };
+    if (compute_best_values(graph, query.source, 0, add_hop, &tree_edges)[query.destination] == kNotReached) {
+      break;
+    }
+    for (NodeIndex node = query.destination; node != query.source;
+         node = graph.get_edge(tree_edges[node]).from) {
+      if (used_edges.erase(graph.get_edge(tree_edges[node]).reverse) == 0) {
+        used_edges.insert(tree_edges[node]);
+      }
+    }
+  }
+  return count;
+}
+
+// Returns the size of a set of partners that all end where `query` does, and must be diverse from each other.
+std::size_t count_mutual_partners(const PathQuery& query, std::size_t partner_count,
+                                  const std::function<PartnerQuery(std::size_t)>& make_query) {
+  constexpr std::size_t kMaxComparedPartners = 8;
+  std::vector<std::size_t> members;
+  for (std::size_t index = 0; index < std::min(partner_count, kMaxComparedPartners); ++index) {
+    const PartnerQuery partner = make_query(index);
+    const auto is_diverse = [&](std::size_t member) {
+      return std::ranges::count(partner.diverse_indexes, member) > 0;
+    };
+    if (partner.query.destination == query.destination && std::ranges::all_of(members, is_diverse)) {
+      members.push_back(index);
+    }
+  }
+  return members.size();
 }
 
 // Conflict-based search. Each partner's path shares as little as it can with the paths before it, so a risk
@@ -338,8 +378,11 @@ std::optional<DiverseSet> find_protected_diverse_set(
     PathFinder& finder, const BandwidthView& view, const PathQuery& query,
     std::span<const std::span<const EdgeIndex>> present_paths,
     const std::function<PartnerQuery(std::size_t)>& make_query, std::span<const Diversity> diversities) {
-  // The branches would end at their limit, where this search proves that there is no pair.
-  if (!find_protected_pair(finder, view, query)) {
+  // The branches would end at their limit, where these searches prove that there is no solution.
+  const std::size_t path_count = 2 + count_mutual_partners(query, present_paths.size(), make_query);
+  finder.record_other_search(path_count * view.get_graph().get_nodes().size());
+  if (!find_protected_pair(finder, view, query) ||
+      count_disjoint_paths(view.get_graph(), query, path_count) < path_count) {
     return std::nullopt;
   }
   std::vector<std::span<const EdgeIndex>> all_paths(1);

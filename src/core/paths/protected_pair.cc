@@ -83,7 +83,8 @@ std::optional<std::pair<Path, Path>> search_pair(PathFinder& finder, const Bandw
   }
   const auto& [first, second] = *paths;
   const Risks shared = list_shared_risks(view.get_graph(), first, second);
-  if (shared.srlgs.empty() && !check_path(view, query, first) && !check_path(view, query, second)) {
+  if (shared.srlgs.empty() && shared.links.empty() && !check_path(view, query, first) &&
+      !check_path(view, query, second)) {
     return std::pair(describe_path(view, query, first), describe_path(view, query, second));
   }
   if (!list_unavoidable_risks(finder, view, query, shared, 1).empty()) {

@@ -17,6 +17,7 @@ CatchUp::CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_
       fetcher_(context, own_copy),
       network_id_(settings.network_id),
       generation_(settings.generation),
+      only_neighbor_(find_only_neighbor(settings)),
       connect_timeout_(std::chrono::seconds(1) + 3 * get_lease_timers(settings.timers).hold_time),
       is_topology_loaded_(settings.links.empty() || settings.replicas.empty()) {
   restart_connect_timeout();
@@ -67,10 +68,17 @@ TimePoint CatchUp::get_next_deadline() const {
 // takes.
 bool CatchUp::is_waiting_for_topology() const {
   const LogHeader& header = own_copy_.get_header();
-  const bool needs_every_record = mode_ == Mode::kStart && get_sessions().size() == 1 && !header.has_state();
+  const bool needs_every_record =
+      mode_ == Mode::kStart && get_sessions().size() == 1 && !header.has_state() && !is_alone_with_replica();
   return !is_ready() && !is_topology_loaded_ && (is_connecting() || needs_every_record) &&
          header.replicas.size() <= 1 &&
          (!own_copy_.get_stored_header().has_state() || header.replica_set_epoch != 0);
+}
+
+bool CatchUp::is_alone_with_replica() const {
+  const ReplicaSession& session = get_sessions().front();
+  return session.get_name() == only_neighbor_ && session.has_answered() &&
+         session.find_status()->has_only_links_to_owner;
 }
 
 void CatchUp::restart_connect_timeout() {

@@ -86,6 +86,8 @@ class CatchUp {
 
   [[nodiscard]] std::span<ReplicaSession> get_sessions() const { return membership_.get_active_sessions(); }
   [[nodiscard]] ReadCopies read_copies() const;
+  // Whether the only replica is the only other router of the network.
+  [[nodiscard]] bool is_alone_with_replica() const;
   void restart_connect_timeout();
   void update_connect_deadline();
   void run_promise_round();
@@ -110,6 +112,7 @@ class CatchUp {
   StateFetcher fetcher_;
   std::string network_id_;
   std::uint64_t generation_;
+  std::string only_neighbor_;
   Mode mode_ = Mode::kStart;
   Phase phase_ = Phase::kPromising;
   std::uint64_t epoch_ = 0;                    // 0 until round 1 has its read quorum.

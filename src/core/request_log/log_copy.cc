@@ -14,6 +14,14 @@ Provenance LogHeader::get_provenance() const {
   return network_id.empty() ? Provenance::kDigest : Provenance::kNetworkId;
 }
 
+std::string find_only_neighbor(const RouterSettings& settings) {
+  const auto& links = settings.links;
+  return !links.empty() && std::ranges::adjacent_find(links, std::not_equal_to(), &LinkSettings::neighbor) ==
+                               links.end()
+             ? links.front().neighbor
+             : std::string();
+}
+
 ReplicaNames subtract_names(ReplicaNames names, const ReplicaNames& excluded_names) {
   std::erase_if(names, [&](const std::string& name) { return contains_name(excluded_names, name); });
   return names;

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/model/units.h"
+#include "core/model/settings.h"
 #include "core/request_log/log_entry.h"
 
 namespace pomona {
@@ -124,6 +124,9 @@ inline std::uint64_t get_clock_epoch(UnixTime wall_time) {
 inline bool contains_name(const auto& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
+
+// Returns the router to which all links of `settings` lead, or an empty name.
+std::string find_only_neighbor(const RouterSettings& settings);
 
 // Returns the members of `names` that `excluded_names` lacks.
 ReplicaNames subtract_names(ReplicaNames names, const ReplicaNames& excluded_names);

@@ -42,6 +42,12 @@ std::uint64_t LogOwner::append_entry(std::string key, std::optional<std::string>
   return last_append_index_;
 }
 
+// A start trusts the own copy after such a change, although the disk may have lost the writes since.
+bool LogOwner::is_leaving_majority() const {
+  const LogHeader& header = own_copy_.get_header();
+  return !header.replicas.empty() && (!header.accepted_replicas.empty() || header.has_accepted_empty_set);
+}
+
 CommandError LogOwner::make_not_ready(std::string_view cause) const {
   return {ErrorCode::kNotReady, fmt::format("the request log of {} {}", name_, cause)};
 }
@@ -71,9 +77,10 @@ std::optional<CommandError> LogOwner::find_write_error() const {
     return make_not_ready(
         fmt::format("has no quorum: waiting for replicas {}", fmt::join(unavailable, ", ")));
   }
-  // A start trusts the own copy after such a change, although the disk may have lost the writes since.
+  // A change whose replicas answer completes sooner, so its writes only wait.
+  constexpr Duration kMaxHeldWriteTime = std::chrono::seconds(1);
   if (const LogHeader& header = own_copy_.get_header();
-      !header.accepted_replicas.empty() || header.has_accepted_empty_set) {
+      is_leaving_majority() && acceptance_time_ + kMaxHeldWriteTime <= context_.now.monotonic) {
     return make_not_ready(fmt::format("is moving from the replicas [{}] to [{}], which must all answer first",
                                       fmt::join(header.replicas, ", "),
                                       fmt::join(header.accepted_replicas, ", ")));
@@ -185,7 +192,7 @@ void LogOwner::run_timers() {
 }
 
 void LogOwner::write_appends() {
-  if (unwritten_updates_.empty() || !catch_up_.is_established()) {
+  if (unwritten_updates_.empty() || !catch_up_.is_established() || is_leaving_majority()) {
     return;
   }
   write_deadline_ = kNever;
@@ -200,8 +207,9 @@ void LogOwner::write_appends() {
 }
 
 TimePoint LogOwner::get_next_deadline() const {
-  TimePoint deadline = std::min(catch_up_.is_established() ? write_deadline_ : catch_up_.get_next_deadline(),
-                                own_copy_.get_commit_index_deadline());
+  TimePoint deadline = std::min(
+      catch_up_.is_established() && !is_leaving_majority() ? write_deadline_ : catch_up_.get_next_deadline(),
+      own_copy_.get_commit_index_deadline());
   for (const ReplicaSession& session : membership_.get_sessions()) {
     deadline = std::min(deadline, session.get_next_deadline());
   }
@@ -336,6 +344,7 @@ bool LogOwner::store_accepted_replicas(const ReplicaNames& replicas) {
   }
   membership_.set_accepted_replicas(replicas);
   if (catch_up_.is_ready()) {
+    acceptance_time_ = is_leaving_majority() ? acceptance_time_ : context_.now.monotonic;
     write_appends();  // A disk that has the record must have every write that was accepted before it.
     own_copy_.record_accepted_replicas(replicas);
   }

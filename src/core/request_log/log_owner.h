@@ -55,6 +55,9 @@ class LogOwner {
   void resume_ready();
 
  private:
+  // Whether an accepted change of the replicas, which drops a majority of them, is pending. It holds all
+  // appends.
+  [[nodiscard]] bool is_leaving_majority() const;
   [[nodiscard]] CommandError make_not_ready(std::string_view cause) const;
   void advance_commit_index();
   void detect_successor();
@@ -70,7 +73,8 @@ class LogOwner {
   std::optional<std::string> superseded_cause_;
   std::uint64_t last_append_index_ = 0;  // 0 until this process has appended.
   std::vector<LogUpdate> unwritten_updates_;
-  TimePoint write_deadline_ = kNever;  // The earliest of `unwritten_updates_`.
+  TimePoint acceptance_time_ = TimePoint::min();  // Of the last change of the replicas.
+  TimePoint write_deadline_ = kNever;             // The earliest of `unwritten_updates_`.
   std::uint64_t append_count_ = 0;
   std::uint64_t batch_count_ = 0;
 };

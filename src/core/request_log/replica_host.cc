@@ -26,7 +26,8 @@ bool is_advertised(const LogHeader& header) {
 }  // namespace
 
 ReplicaHost::ReplicaHost(Context& context, const RouterSettings& settings, const StoredState& stored_state)
-    : context_(context), name_(settings.name), network_id_(settings.network_id) {
+    : context_(context), name_(settings.name) {
+  reconfigure(settings);
   for (const std::string& owner : list_stored_owners(stored_state)) {
     if (owner != name_) {
       HostedCopy& hosted = find_or_add_copy(owner);
@@ -263,6 +264,7 @@ void ReplicaHost::defer_response(const Request& request, const wire::OwnerFrame&
                                                            : wire::ReplicaStatus::SYNCHRONIZATION_UNKNOWN);
     status.set_storage(is_storage_failing_ ? wire::ReplicaStatus::STORAGE_FAILING
                                            : wire::ReplicaStatus::STORAGE_WORKING);
+    status.set_has_only_links_to_owner(only_neighbor_ == request.owner);
     if (const auto& write_time = request.hosted.write_time) {
       status.set_write_age_us(std::max(context_.now.monotonic - *write_time, Duration(1)).count());
     }

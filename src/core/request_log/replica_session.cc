@@ -84,7 +84,8 @@ Decoded<void> ReplicaSession::handle_status(const wire::ReplicaStatus& message, 
     connection_->status = {
         .header = std::move(header),
         .is_caught_up = message.synchronization() == wire::ReplicaStatus::SYNCHRONIZATION_CAUGHT_UP,
-        .is_storage_failing = message.storage() != wire::ReplicaStatus::STORAGE_WORKING};
+        .is_storage_failing = message.storage() != wire::ReplicaStatus::STORAGE_WORKING,
+        .has_only_links_to_owner = message.has_only_links_to_owner()};
     if (const std::uint64_t age_us = message.write_age_us(); age_us != 0 && age_us <= kMaxLogCounter) {
       connection_->status->earliest_write_time = send_time - Duration(age_us);
     }

@@ -30,6 +30,7 @@ struct ReplicaStatus {
   LogHeader header;           // Appends advance only its index.
   bool is_caught_up = false;  // Under `header.replicas`.
   bool is_storage_failing = false;
+  bool has_only_links_to_owner = false;
   // The replica acknowledged its last state or append at this time or later. TimePoint::min() if it is
   // unknown.
   TimePoint earliest_write_time = TimePoint::min();

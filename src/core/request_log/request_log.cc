@@ -39,6 +39,10 @@ bool RequestLog::is_ready() const {
   return owner_->get_catch_up().is_ready();
 }
 
+bool RequestLog::has_read_quorum() const {
+  return is_ready() || owner_->get_catch_up().get_epoch() != 0;
+}
+
 bool RequestLog::is_starting() const {
   return !is_ready() && owner_->get_catch_up().is_connecting();
 }
@@ -92,7 +96,8 @@ void RequestLog::save_hint(std::string key, std::optional<std::string> value) {
 }
 
 void RequestLog::append_due_hints() {
-  if (hint_deadline_ > context_.now.monotonic) {
+  hint_window_.handle_commit(get_commit_index(), context_.now.monotonic);
+  if (hint_deadline_ > context_.now.monotonic || hint_window_.is_full(get_commit_index())) {
     return;
   }
   if (find_commit_error() || !owner_->get_catch_up().is_established()) {
@@ -101,11 +106,13 @@ void RequestLog::append_due_hints() {
   }
   // The comparison below needs all earlier appends.
   owner_->write_appends();
-  for (WorkShare share(context_.budget); !hints_.empty() && share.take_step();) {
+  for (WorkShare share(context_.budget);
+       !hints_.empty() && !hint_window_.is_full(get_commit_index()) && share.take_step();) {
     auto hint = hints_.extract(hints_.begin());
     const LogEntry* entry = owner_->get_copy().get_written_entries().find_entry(hint.key());
     if (entry != nullptr ? hint.mapped() != entry->value : hint.mapped().has_value()) {
-      owner_->append_entry(std::move(hint.key()), std::move(hint.mapped()));
+      hint_window_.record_hint(owner_->append_entry(std::move(hint.key()), std::move(hint.mapped())),
+                               context_.now.monotonic);
     }
   }
   hint_deadline_ = hints_.empty() ? kNever : hint_deadline_;
@@ -233,7 +240,8 @@ void RequestLog::flush() {
 }
 
 TimePoint RequestLog::get_next_deadline() const {
-  return std::min({owner_->get_next_deadline(), storage_monitor_.get_next_deadline(), hint_deadline_});
+  return std::min({owner_->get_next_deadline(), storage_monitor_.get_next_deadline(),
+                   hint_window_.is_full(get_commit_index()) ? kNever : hint_deadline_});
 }
 
 void RequestLog::fill_status(StatusView& status) const {
@@ -253,7 +261,7 @@ void RequestLog::reconfigure(const RouterSettings& settings) {
   stall_timeout_ = settings.timers.request_timeout;
   is_replica_list_missing_ = settings.is_replica_list_missing;
   max_change_bytes_ = settings.max_change_bytes;
-  replica_host_->set_network_id(settings.network_id);
+  replica_host_->reconfigure(settings);
   owner_->reconfigure(settings);
 }
 

@@ -8,6 +8,7 @@
 
 #include "core/model/context.h"
 #include "core/request_log/change_log.h"
+#include "core/request_log/hint_window.h"
 #include "core/request_log/log_entry.h"
 #include "core/request_log/storage_monitor.h"
 
@@ -45,6 +46,8 @@ class RequestLog {
   [[nodiscard]] std::optional<std::uint64_t> find_state_digest() const;
   // Whether a better state than get_entries() is being fetched.
   [[nodiscard]] bool is_fetching() const;
+  // Whether get_entries() includes every committed entry, which needs no write to the own disk.
+  [[nodiscard]] bool has_read_quorum() const;
 
   // Sets `key`, or removes it if `value` is nullopt. Requires is_ready(). Returns the entry's index, which
   // exceeds that of every entry committed before, in any boot. An entry is never withdrawn: while this
@@ -142,6 +145,7 @@ class RequestLog {
   std::optional<ChangeLog> changes_;  // From the first change on.
   std::map<std::string, std::optional<std::string>> hints_;
   TimePoint hint_deadline_ = kNever;
+  HintWindow hint_window_;
 };
 
 }  // namespace pomona

@@ -38,6 +38,7 @@ void DiversityCoordinator::wake_partners(Tunnel& tunnel) {
 
 void DiversityCoordinator::handle_setup_ended(const Setup& setup) {
   if (setup.kind == SetupKind::kPartnerMove) {
+    reviews_.due.insert(setup.tunnel->id);  // A swap may end the move, during which reviews were dropped.
     for (const Tunnel* partner : table_.find_partners(setup.tunnel->id)) {
       for (Setup* displacing : {partner->reroute.get(), partner->change.get()}) {
         if (displacing != nullptr) {

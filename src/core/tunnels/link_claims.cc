@@ -11,9 +11,23 @@ constexpr Duration kMinRelayInterval = std::chrono::milliseconds(50);
 // Two tunnels that hold each other's earlier paths would renew each other's claims.
 constexpr std::uint32_t kMaxClaimDepth = 8;
 
-void merge_claim(LinkClaim& merged, const LinkClaim& claim, Mbps release_mbps) {
-  merged = {std::max(merged.expiry, claim.expiry), std::min(merged.priority, claim.priority),
-            std::min(release_mbps, kMaxMbps), claim.expiry > merged.expiry ? claim.depth : merged.depth};
+// Only the releases of the highest priority add up.
+void merge_claim(LinkClaim& merged, const LinkClaim& claim) {
+  merged.depth = claim.expiry > merged.expiry ? claim.depth : merged.depth;
+  merged.expiry = std::max(merged.expiry, claim.expiry);
+  merged.priority = std::min(merged.priority, claim.priority);
+  if (claim.release_mbps > 0 && claim.release_priority <= merged.release_priority) {
+    const Mbps earlier_mbps = claim.release_priority == merged.release_priority ? merged.release_mbps : 0;
+    merged.release_mbps = std::min(earlier_mbps + claim.release_mbps, kMaxMbps);
+    merged.release_priority = claim.release_priority;
+  }
+}
+
+// The same for a later claim of the same sender, whose release replaces the earlier one.
+void renew_claim(LinkClaim& merged, const LinkClaim& claim) {
+  merged.release_mbps = 0;
+  merged.release_priority = kStandbyClaimPriority;
+  merge_claim(merged, claim);
 }
 
 }  // namespace
@@ -29,10 +43,24 @@ LinkClaims::EdgeKey LinkClaims::make_key(EdgeIndex edge) const {
   return {graph.get_node(graph.get_edge(edge).from).id, graph.get_details(edge).link};
 }
 
+EdgeIndex LinkClaims::find_edge(const EdgeKey& key) const {
+  const NodeIndex owner = ted_.get_graph().find_node(key.first);
+  return owner == kNoNode ? kNoEdge : ted_.get_graph().find_edge(owner, key.second);
+}
+
+std::vector<EdgeIndex> LinkClaims::list_claimed_edges() const {
+  std::vector<EdgeIndex> edges;
+  for (const auto& [key, claim] : received_) {
+    if (const EdgeIndex edge = find_edge(key); edge != kNoEdge && get_now() < claim.expiry) {
+      edges.push_back(edge);
+    }
+  }
+  return edges;
+}
+
 void LinkClaims::send_claim(EdgeIndex edge, const LinkClaim& claim) {
   if (claim.depth <= kMaxClaimDepth) {
-    LinkClaim& merged = unsent_[make_key(edge)];
-    merge_claim(merged, claim, merged.release_mbps + claim.release_mbps);
+    merge_claim(unsent_[make_key(edge)], claim);
   }
 }
 
@@ -48,23 +76,21 @@ LinkClaim* LinkClaims::find_claim(EdgeIndex edge) {
 
 void LinkClaims::handle_message(const wire::LinkClaim& message) {
   const EdgeKey key{RouterId{message.owner()}, LinkId{message.link()}};
-  const NodeIndex owner = ted_.get_graph().find_node(key.first);
-  const EdgeIndex edge = owner == kNoNode ? kNoEdge : ted_.get_graph().find_edge(owner, key.second);
+  const EdgeIndex edge = find_edge(key);
   if (edge == kNoEdge || (!message.is_relayed() && key.first != table_.get_own_id())) {
     return;
   }
   const LinkClaim claim{
       get_now() + std::min<Duration>(std::chrono::milliseconds(message.lifetime_ms()), kLinkClaimLifetime),
-      std::min<Priority>(message.priority(), kStandbyClaimPriority), message.release_mbps(),
-      std::min(message.depth(), kMaxClaimDepth)};
+      std::min<Priority>(message.priority(), kStandbyClaimPriority),
+      std::min(message.depth(), kMaxClaimDepth), message.release_mbps(), message.release_priority()};
   if (!message.is_relayed()) {
-    LinkClaim& merged = unrelayed_[key];
-    merge_claim(merged, claim, merged.release_mbps + claim.release_mbps);
+    merge_claim(unrelayed_[key], claim);
     return;
   }
   LinkClaim& merged = received_[key];
   merged = get_now() < merged.expiry ? merged : LinkClaim();
-  merge_claim(merged, claim, claim.release_mbps);
+  renew_claim(merged, claim);
   if (std::ranges::count(claimed_edges_, edge) == 0) {
     claimed_edges_.push_back(edge);
   }
@@ -79,7 +105,7 @@ LinkClaims::ClaimMap LinkClaims::select_news(ClaimMap claims, ClaimMap& sent) co
                          claim.priority < last->second.priority ||
                          (claim.release_mbps > 0 && last->second.release_mbps == 0);
     if (is_news) {
-      merge_claim(last->second, claim, claim.release_mbps);
+      renew_claim(last->second, claim);
     }
     return !is_news;
   });
@@ -132,6 +158,7 @@ void LinkClaims::run_due_work() {
         static_cast<std::uint32_t>((claim.expiry - get_now()) / std::chrono::milliseconds(1)));
     message.set_priority(claim.priority);
     message.set_release_mbps(static_cast<std::uint32_t>(claim.release_mbps));
+    message.set_release_priority(claim.release_priority);
     message.set_depth(claim.depth);
     ted_.send_datagram(destination, payload);
   }

@@ -24,8 +24,9 @@ inline constexpr Duration kLinkClaimLifetime = std::chrono::milliseconds(1200);
 struct LinkClaim {
   TimePoint expiry = TimePoint::min();
   Priority priority = kStandbyClaimPriority;
-  Mbps release_mbps = 0;    // What standby paths of no higher priority must give up.
   std::uint32_t depth = 0;  // The number of claims that have led to this one.
+  Mbps release_mbps = 0;    // What standby paths must give up, unless they have a higher priority than:
+  Priority release_priority = kStandbyClaimPriority;
 };
 
 class LinkClaims : HeadEndPart {
@@ -38,6 +39,7 @@ class LinkClaims : HeadEndPart {
   [[nodiscard]] bool has_sent_claim(EdgeIndex edge) const;
   // Returns the received claim for `edge` if it is in force, or else nullptr.
   [[nodiscard]] LinkClaim* find_claim(EdgeIndex edge);
+  [[nodiscard]] std::vector<EdgeIndex> list_claimed_edges() const;
   // The edges for which claims have arrived since the last call.
   [[nodiscard]] std::vector<EdgeIndex> take_claimed_edges() { return std::exchange(claimed_edges_, {}); }
   [[nodiscard]] bool has_claimed_edges() const { return !claimed_edges_.empty(); }
@@ -57,6 +59,7 @@ class LinkClaims : HeadEndPart {
   };
 
   [[nodiscard]] EdgeKey make_key(EdgeIndex edge) const;
+  [[nodiscard]] EdgeIndex find_edge(const EdgeKey& key) const;
   void handle_message(const wire::LinkClaim& message);
   // Returns the elements of `claims` that add to those in `sent`, and updates `sent`.
   [[nodiscard]] ClaimMap select_news(ClaimMap claims, ClaimMap& sent) const;

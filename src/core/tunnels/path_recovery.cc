@@ -146,9 +146,12 @@ void PathRecovery::recover_down_tunnel(Tunnel& tunnel, std::span<const Target> t
     setup->has_tried_suggestion = false;
     setups_.wake_setup(*setup);
   } else {
+    const Priority priority = tunnel.saved->spec.priority;
     // A standby path gives way only once the hold-down is over, and a search has found no other path.
-    claim_full_edges(tunnel, targets.front(), {get_now() + kLinkClaimLifetime, tunnel.saved->spec.priority},
-                     /*needs_release=*/setup->claiming_since == kNever);
+    claim_full_edges(
+        tunnel, targets.front(),
+        {.expiry = get_now() + kLinkClaimLifetime, .priority = priority, .release_priority = priority},
+        /*needs_release=*/setup->claiming_since == kNever);
   }
 }
 
@@ -190,42 +193,72 @@ bool PathRecovery::visit_displaced_tunnel(Tunnel& tunnel) {
       continue;
     }
     is_waiting = true;
-    move_or_claim(tunnel, target, moves_standby, {claim->expiry, claim->priority, 0, claim->depth + 1});
+    LinkClaim next_claim = *claim;
+    ++next_claim.depth;
+    move_or_claim(tunnel, target, moves_standby, next_claim);
     if (tunnel.reroute) {
-      // The claim may be in vain, so the tunnel looks for a shorter path once it has ended.
-      tunnel.reoptimization_time = claim->expiry;
-      tunnel.reoptimization_gain_percent = kMinGainPercent;
-      reviews_.deferred.emplace(claim->expiry, tunnel.id);
+      schedule_reoptimization(tunnel, claim->expiry);
       return true;
     }
   }
-  release_standby_if_claimed(tunnel);
-  return is_waiting;
+  return (is_active_displaced && leave_claimed_link(tunnel, LspRole::kActive)) ||
+         leave_claimed_link(tunnel, LspRole::kStandby) || is_waiting;
 }
 
-void PathRecovery::release_standby_if_claimed(Tunnel& tunnel) {
-  const Lsp* standby = tunnel.find_standby();
-  LinkClaim* claim = standby != nullptr ? find_claim(*standby, {}) : nullptr;
-  if (claim == nullptr || claim->release_mbps == 0 || tunnel.saved->spec.priority < claim->priority ||
-      (is_earlier_route(tunnel, standby->route) &&
+// The claim may be in vain, so the tunnel looks for a shorter path once it has ended.
+void PathRecovery::schedule_reoptimization(Tunnel& tunnel, TimePoint time) {
+  tunnel.reoptimization_time = time;
+  tunnel.reoptimization_gain_percent = kMinGainPercent;
+  reviews_.deferred.emplace(time, tunnel.id);
+}
+
+// Tunnels may hold each other's earlier paths. So an LSP that cannot return takes any path without claimed
+// links, and without one a protected tunnel gives it up.
+bool PathRecovery::leave_claimed_link(Tunnel& tunnel, LspRole role) {
+  const Lsp* lsp = tunnel.find_lsp(role);
+  LinkClaim* claim = lsp != nullptr ? find_claim(*lsp, {}) : nullptr;
+  if (claim == nullptr || claim->release_mbps == 0 ||
+      (is_earlier_route(tunnel, lsp->route) &&
        tunnel.earlier_paths.change_time + kPathSettlingTime <= get_now())) {
-    return;
+    return false;
+  }
+  const bool is_standby = role == LspRole::kStandby;
+  TunnelQuery query(*this, tunnel, *tunnel.saved);
+  query.add_diversity();
+  query.exclude_edges(claims_.list_claimed_edges());
+  const Lsp* other = tunnel.find_lsp(is_standby ? LspRole::kActive : LspRole::kStandby);
+  if (const std::optional<Path> path = find_disjoint_path(ted_.get_finder(), ted_.get_bandwidth(), query,
+                                                          other != nullptr ? other->edges : EdgeList())) {
+    start_move(tunnel, ted_.make_route(path->edges), is_standby);
+    schedule_reoptimization(tunnel, claim->expiry);
+  } else if (tunnel.saved->spec.priority >= claim->release_priority &&
+             (is_standby || (lifecycle_.can_switch(tunnel) && ted_.count_drained(other->edges) == 0))) {
+    if (!is_standby) {
+      lifecycle_.switch_to_standby(tunnel, "to leave the bandwidth of a tunnel that is down");
+    }
+    lifecycle_.handle_standby_lost(
+        tunnel, {ReasonCode::kInsufficientBandwidth, "it held the bandwidth of a tunnel that is down"});
+  } else {
+    return false;
   }
   claim->release_mbps -= std::min(claim->release_mbps, tunnel.saved->spec.bandwidth_mbps);
-  lifecycle_.handle_standby_lost(
-      tunnel, {ReasonCode::kInsufficientBandwidth, "it held the bandwidth of a tunnel that is down"});
+  return true;
+}
+
+void PathRecovery::start_move(Tunnel& tunnel, Route route, bool moves_standby) {
+  tunnel.earlier_paths.change_time = get_now();  // The move belongs to the series that it undoes.
+  setups_.add_setup(tunnel, {.kind = SetupKind::kRecoveryMove,
+                             .suggested_route = std::move(route),
+                             .moves_standby = moves_standby});
 }
 
 void PathRecovery::move_or_claim(Tunnel& tunnel, const Target& target, bool moves_standby,
                                  const LinkClaim& claim) {
-  if (!target.full_edges.empty()) {
-    claim_full_edges(tunnel, target, claim, /*needs_release=*/false);
-    return;
+  if (target.full_edges.empty()) {
+    start_move(tunnel, target.route, moves_standby);
+  } else {
+    claim_full_edges(tunnel, target, claim, /*needs_release=*/claim.release_mbps > 0);
   }
-  tunnel.earlier_paths.change_time = get_now();  // The move belongs to the series that it undoes.
-  setups_.add_setup(
-      tunnel,
-      {.kind = SetupKind::kRecoveryMove, .suggested_route = target.route, .moves_standby = moves_standby});
 }
 
 // The records may be stale, so an owner first confirms that its link is full. The claim of a link that has

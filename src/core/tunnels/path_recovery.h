@@ -49,7 +49,10 @@ class PathRecovery : HeadEndPart {
   // Moves the tunnel to `target`, or else makes `claim` for its full links.
   void move_or_claim(Tunnel& tunnel, const Target& target, bool moves_standby, const LinkClaim& claim);
   void claim_full_edges(const Tunnel& tunnel, const Target& target, LinkClaim claim, bool needs_release);
-  void release_standby_if_claimed(Tunnel& tunnel);
+  // Returns whether the LSP of `role` leaves a link on which a claim needs a release.
+  [[nodiscard]] bool leave_claimed_link(Tunnel& tunnel, LspRole role);
+  void start_move(Tunnel& tunnel, Route route, bool moves_standby);
+  void schedule_reoptimization(Tunnel& tunnel, TimePoint time);
 
   LinkClaims& claims_;
   SetupQueue& setups_;

@@ -391,9 +391,12 @@ SelectedPath PathSelector::make_selected(const Setup& setup, EdgeList edges, Adm
   const DetourUse use = setup.get_policy().detour_use;
   const bool is_late_retry =
       is_racing(setup) || (setup.round.failure_count > 0 && setup.preempt_from <= get_now());
+  // A detour may break a constraint that only the head-end knows. That costs the attempt, as its refusal
+  // would.
   const bool allows_detours =
-      (use == DetourUse::kDetour || (use == DetourUse::kLateRetry && is_late_retry)) &&
-      settings_.restoration.detours && admission == ReserveMode::kUnreservedOnly && !is_head_end_routed &&
+      ((use == DetourUse::kDetour && !is_head_end_routed) ||
+       (use == DetourUse::kLateRetry && is_late_retry && !setup.demand->is_protected())) &&
+      settings_.restoration.detours && admission == ReserveMode::kUnreservedOnly &&
       setup.search_from == TimePoint::min();
   return {std::move(edges), admission, is_head_end_routed, allows_detours ? kDetourBudget : 0};
 }

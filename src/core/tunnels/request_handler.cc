@@ -203,8 +203,7 @@ void RequestHandler::start_return_to_path(Tunnel& tunnel, Route route) {
   }
   if (const Lsp* standby = tunnel.find_standby();
       lifecycle_.can_switch(tunnel) && standby->route == route && ted_.count_drained(standby->edges) == 0) {
-    lifecycle_.switch_on_request(tunnel);
-    tunnel.standby->is_pinned = false;
+    lifecycle_.switch_to_standby(tunnel, "on request");
   } else {
     setups_.add_setup(tunnel, {.kind = SetupKind::kReturnMove, .suggested_route = std::move(route)});
   }
@@ -405,7 +404,8 @@ void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel, Du
   }
   std::optional<std::string> value;
   if (operation.demand) {
-    value = encode_saved_tunnel(operation.demand->spec, std::string(change.before.value_or("")));
+    value = encode_saved_tunnel(operation.demand->spec, std::string(change.before.value_or("")),
+                                operation.demand == tunnel.saved ? tunnel.revision : 0);
     change.after = *value;
   }
   commits_.push_back({log_.append_change(std::move(key), value, change, max_write_delay), tunnel.id});
@@ -440,7 +440,7 @@ void RequestHandler::apply_change(TunnelId id) {
   const bool is_creation = !tunnel.saved;
   creation_count_ -= is_creation ? 1 : 0;
   tunnel.saved = operation.demand;
-  tunnel.revision = *operation.revision;
+  tunnel.revision = is_unchanged ? tunnel.revision : *operation.revision;
   if (holds_down(operation.restore)) {
     lifecycle_.hold_down(tunnel, /*is_changed=*/true, make_suggested_route(operation.restore->path));
   } else if (!operation.needs_lsp) {

@@ -8,7 +8,8 @@ std::string make_tunnel_key(std::string_view name) {
   return std::string(kTunnelKeyPrefix).append(name);
 }
 
-std::string encode_saved_tunnel(const TunnelSpec& spec, const std::string& previous_value) {
+std::string encode_saved_tunnel(const TunnelSpec& spec, const std::string& previous_value,
+                                std::uint64_t kept_revision) {
   const Constraints& constraints = spec.constraints;
   wire::SavedTunnel saved;
   if (!saved.ParseFromString(previous_value)) {
@@ -17,6 +18,7 @@ std::string encode_saved_tunnel(const TunnelSpec& spec, const std::string& previ
   saved.clear_max_delay_us();
   saved.clear_max_hops();
   saved.clear_explicit_hops();
+  saved.set_kept_revision(kept_revision);
   saved.set_tail_end(spec.tail_end);
   saved.set_bandwidth_mbps(static_cast<std::uint64_t>(spec.bandwidth_mbps));
   saved.set_priority(spec.priority);
@@ -44,6 +46,11 @@ std::string encode_saved_tunnel(const TunnelSpec& spec, const std::string& previ
     saved_hop.set_strict(hop.strict);
   }
   return saved.SerializeAsString();
+}
+
+std::uint64_t decode_revision(const std::string& bytes, std::uint64_t index) {
+  wire::SavedTunnel saved;
+  return saved.ParseFromString(bytes) && saved.kept_revision() != 0 ? saved.kept_revision() : index;
 }
 
 std::optional<TunnelSpec> decode_saved_tunnel(const std::string& bytes) {

@@ -72,7 +72,7 @@ void SavedTunnelLoader::load_tunnel(const std::string& name, const LogEntry& ent
       lifecycle_.load_invalid_tunnel(name, std::move(spec).value_or(TunnelSpec()), entry.index, *error);
     }
   } else {
-    lifecycle_.load_saved_tunnel(name, std::move(*spec), entry.index);
+    lifecycle_.load_saved_tunnel(name, std::move(*spec), decode_revision(entry.value, entry.index));
   }
 }
 

@@ -1,6 +1,9 @@
 #include "core/tunnels/setup_engine.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "core/paths/failure_explanation.h"
 
 namespace pomona {
 namespace {
@@ -26,6 +29,18 @@ bool has_expired(const Setup& setup, TimePoint now) {
   return expiry != MoveExpiry::kNoExpiry && now > setup.deadline &&
          ((expiry == MoveExpiry::kAfterTimeout && setup.has_timed_out) ||
           setup.round.failure_count > kMaxImmediateRetries);
+}
+
+std::vector<BlockingLink> describe_shortages(const Graph& graph, const Setup& setup) {
+  std::vector<Shortage> shortages = setup.shortages;
+  std::ranges::stable_sort(shortages, std::greater(), &Shortage::available_mbps);
+  std::vector<BlockingLink> links;
+  for (const auto& [edge, available_mbps] : shortages | std::views::take(kMaxBlockingLinks)) {
+    links.push_back({std::string(graph.get_link_name(edge)),
+                     std::string(graph.get_router_name(graph.get_edge(edge).from)),
+                     ReasonCode::kInsufficientBandwidth, setup.demand->spec.bandwidth_mbps, available_mbps});
+  }
+  return links;
 }
 
 // Whether `tunnel` has an active LSP that a client's change or a signaled move may replace.
@@ -145,6 +160,9 @@ std::optional<SetupResult> SetupEngine::run_search_step(Setup& setup, SearchCurs
   if (cursor.stage <= SearchStage::kUnreserved) {
     setup.improvement_count = queue_.get_improvement_count();
     setup.has_truncated_search = false;
+    if (setup.is_request()) {
+      record_shortages(setup);
+    }
     if (has_expired(setup, get_now())) {
       return handle_search_failure(setup);
     }
@@ -168,6 +186,38 @@ std::optional<SetupResult> SetupEngine::run_search_step(Setup& setup, SearchCurs
     return handle_search_failure(setup);
   }
   return std::nullopt;
+}
+
+void SetupEngine::record_shortages(Setup& setup) {
+  const TunnelSpec& spec = setup.demand->spec;
+  setup.is_concluding =
+      get_now() >= std::max(setup.deadline, setup.arrival_time + settings_.timers.request_timeout / 2);
+  if (setup.unconfirmed_edges.empty()) {
+    return;
+  }
+  // The request may get the bandwidth of its own tunnel, and that of a partner which moves.
+  std::vector<Tunnel*> holders = table_.find_partners(setup.tunnel->id, setup.demand->diverse_from);
+  holders.push_back(setup.tunnel);
+  absl::flat_hash_map<EdgeIndex, Mbps> held_mbps;
+  for (const Tunnel* holder : holders) {
+    holder->for_each_lsp([&](const Lsp& lsp, LspRole /*role*/) {
+      std::ranges::for_each(lsp.edges,
+                            [&](EdgeIndex edge) { held_mbps[edge] += lsp.demand->spec.bandwidth_mbps; });
+    });
+  }
+  for (const EdgeIndex edge : setup.unconfirmed_edges) {
+    const LedgerReport* report =
+        edge == kPolledEdges
+            ? nullptr
+            : ted_.get_ledger_queries().find_report(edge, std::max(setup.started, setup.last_attempt));
+    if (report == nullptr || std::ranges::count(setup.shortages, edge, &Shortage::edge) > 0) {
+      continue;
+    }
+    if (const Mbps available_mbps = report->unreserved_mbps[spec.priority] + held_mbps[edge];
+        available_mbps < spec.bandwidth_mbps) {
+      setup.shortages.push_back({edge, available_mbps});
+    }
+  }
 }
 
 // A request waits for bandwidth records only if ledger queries cannot replace them, or if links are
@@ -215,8 +265,9 @@ void SetupEngine::handle_selected_path(Setup& setup, SelectedPath path) {
   // vain.
   const Duration claim_delay = (2 * std::max(std::ssize(path.edges), std::ssize(path.standby_edges)) + 3) *
                                context_.overload.get_batching_delay();
-  const bool is_too_late = setup.is_request() && claim_delay > Duration{} &&
-                           get_now() + claim_delay > setup.started + settings_.timers.request_timeout;
+  const bool is_too_late = setup.is_request() && preempts &&
+                           get_now() + claim_delay + 2 * ted_.measure_path(path.edges).delay >
+                               setup.started + settings_.timers.request_timeout;
   // The first attempts after a cut do not wait for ledger reports to avoid a drain.
   const bool confirms_drain =
       setup.is_restoration() && setup.was_blocked && ted_.count_drained(path.edges) > 0;
@@ -226,7 +277,7 @@ void SetupEngine::handle_selected_path(Setup& setup, SelectedPath path) {
     queue_.set_state(setup, setup_state::HoldDown{}, get_now() + kYieldInterval);
   } else if (preempts && get_now() < setup.preempt_from) {
     prepare_preemption(setup, path);
-  } else if (preempts && is_too_late) {  // The batching may end in time.
+  } else if (is_too_late) {  // The batching may end in time.
     queue_.set_state(setup, setup_state::HoldDown{}, get_now() + kYieldInterval);
   } else if (path.partner_order == PartnerOrder::kBeforePath) {
     displace_partners(setup, path);
@@ -333,6 +384,9 @@ std::optional<SetupResult> SetupEngine::handle_explanation(Setup& setup, Reason 
   if (reason.code == ReasonCode::kInsufficientBandwidth && reason.blocking_links.empty() &&
       !setup.refusal_message.empty()) {
     reason.message = setup.refusal_message;
+  } else if (reason.code == ReasonCode::kInsufficientBandwidth && reason.blocking_links.empty() &&
+             setup.is_concluding) {
+    reason.blocking_links = describe_shortages(ted_.get_graph(), setup);
   }
   if (!setup.is_restoration()) {
     return finish_setup(setup, std::move(reason));
@@ -364,6 +418,7 @@ bool SetupEngine::await_ledger_reports(Setup& setup, LedgerQueryReason query_rea
   if (is_refusal && !round.refusing_edges.empty() &&
       (may_meet_own_claim || setup.refusal_confirmation_count++ < kMaxRefusalConfirmations)) {
     round.confirmation_start = get_now();
+    round.confirmation_end = get_now() + kConfirmationTimeout;
     return request_reports(setup, std::exchange(round.refusing_edges, {}));
   }
   // Earlier reports count the bandwidth that displaced partners have released since.
@@ -389,8 +444,15 @@ bool SetupEngine::begin_confirmation(Setup& setup) const {
   if (start == kNever) {
     start =
         std::max(setup.started, get_now() - (setup.displacements.empty() ? kQuerySharingTime : Duration{}));
+    // Without the round trip, a distant owner's reply would always be too late to prevent a preemption.
+    setup.round.confirmation_end =
+        start +
+        std::max(kConfirmationTimeout, 2 * diameter_.get_delay() + kQuerySharingTime + kMaxWakeupDelay);
   }
-  return get_now() < start + kConfirmationTimeout;
+  if (setup.is_concluding && setup.displacements.empty()) {
+    start = setup.started;
+  }
+  return get_now() < setup.round.confirmation_end;
 }
 
 bool SetupEngine::request_reports(Setup& setup, std::vector<EdgeIndex> edges) {

@@ -87,6 +87,7 @@ class TunnelLifecycle : HeadEndPart {
   void switch_after_loss(Tunnel& tunnel, LspLoss loss);
   void switch_from_unconfirmed(Tunnel& tunnel, TimePoint evidence_time);
   void switch_on_request(Tunnel& tunnel);
+  void switch_to_standby(Tunnel& tunnel, std::string_view purpose);
 
   [[nodiscard]] OutageRecorder& get_outages() { return outages_; }
   [[nodiscard]] const OutageRecorder& get_outages() const { return outages_; }

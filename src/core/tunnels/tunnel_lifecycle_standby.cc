@@ -162,9 +162,14 @@ void TunnelLifecycle::switch_from_unconfirmed(Tunnel& tunnel, TimePoint evidence
 }
 
 void TunnelLifecycle::switch_on_request(Tunnel& tunnel) {
-  exchange_lsps(tunnel);
+  switch_to_standby(tunnel, "on request");
   tunnel.standby->is_pinned = true;
-  record_activation(tunnel, ChangeCause::kSwitchover, {}, "switched to the standby path on request: ");
+}
+
+void TunnelLifecycle::switch_to_standby(Tunnel& tunnel, std::string_view purpose) {
+  exchange_lsps(tunnel);
+  record_activation(tunnel, ChangeCause::kSwitchover, {},
+                    fmt::format("switched to the standby path {}: ", purpose));
 }
 
 }  // namespace pomona

@@ -106,6 +106,21 @@ TEST_F(ProtectedRequest, IsRefusedIfThePartnerHasNoThirdPath) {
   EXPECT_THAT(get_path("a/partner"), ElementsAre("ab", "bz"));
 }
 
+TEST_F(ProtectedRequest, IsRefusedIfItsPartnersLeaveTooFewLinksToTheTailEnd) {
+  std::vector<ScenarioLink> links;
+  for (const char* name : {"mn", "mo", "mp", "mq", "no", "np", "nq", "op", "oq", "pq", "am", "an", "ao", "ap",
+                           "oz", "pz", "qz"}) {
+    links.push_back({name});
+  }
+  start_network(links);
+  for (const auto& [name, partner] : {std::pair("a/t0", ""), {"a/t2", "t0"}, {"a/t1", "t2"}}) {
+    add_tunnel(name, {.tail_end = "z", .bandwidth_mbps = 100, .constraints = {.diverse_from = partner}});
+  }
+  TunnelSpec spec = make_spec(100);
+  spec.constraints.diverse_from = "t1";
+  EXPECT_EQ(get_outcome(put_tunnel("a/t0", spec)), "refused: diversity");
+}
+
 TEST_F(ProtectedRequest, DecreaseOfADownTunnelNeedsNoPair) {
   start_three_paths(/*last_capacity_mbps=*/300);
   add_tunnel("a/t", make_spec(500));

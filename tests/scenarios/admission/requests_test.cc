@@ -280,5 +280,21 @@ TEST_F(Requests, ErrorInAChainOfPartnersQuotesOnlyTheRootCause) {
   get_network().set_disk_health("a", DiskHealth::kHealthy);
 }
 
+TEST_F(Requests, RevertedWriteKeepsTheRevision) {
+  start_network({{"ab"}, {"bd"}, {"de"}});
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  const std::uint64_t revision = get_tunnel("a/t").revision;
+  get_network().set_disk_health("a", DiskHealth::kStalled);
+  ASSERT_FALSE(resize_tunnel("a/t", 900));
+  add_tunnel("b/rival", {.tail_end = "d", .bandwidth_mbps = 800});
+  get_network().set_disk_health("a", DiskHealth::kHealthy);
+  wait_for_convergence();
+  ASSERT_EQ(get_tunnel("a/t").spec.bandwidth_mbps, 100);
+  EXPECT_EQ(get_tunnel("a/t").revision, revision);
+  restart_router("a");
+  wait_for_convergence();
+  EXPECT_EQ(get_tunnel("a/t").revision, revision);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -492,13 +492,17 @@ TEST_F(LongLinks, ConcurrentRequestsSpreadOverParallelLinksInTime) {
   start_network(links);
   wait_for_convergence();
 
-  std::vector<PendingReply> replies;
-  for (const char head_end : head_ends) {
-    replies.push_back(submit_put(head_end + std::string("/t"), {.tail_end = "z", .bandwidth_mbps = 600}));
-  }
+  for (const Constraints& constraints : {Constraints{}, Constraints{.explicit_hops = {{"n", false}}}}) {
+    std::vector<PendingReply> replies;
+    for (const char head_end : head_ends) {
+      replies.push_back(submit_put(head_end + std::string("/t"),
+                                   {.tail_end = "z", .bandwidth_mbps = 600, .constraints = constraints}));
+    }
 
-  for (const PendingReply& reply : replies) {
-    EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+    for (const PendingReply& reply : replies) {
+      EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+    }
+    get_network().check_release_of_all_tunnels();
   }
 }
 

@@ -129,5 +129,20 @@ TEST_F(SingleReplica, StartWaitsForTheRecordOfTheOldReplicaWithoutATimeout) {
   EXPECT_TRUE(find_tunnel("a/video"));
 }
 
+using TwoRouters = Scenario;
+
+TEST_F(TwoRouters, NeedNoLinkForTheirFirstStart) {
+  start_network({{"ab"}});
+  cut_link("ab");
+  for (const char* router : {"a", "b"}) {
+    apply_action(KillRouterAction{router});
+  }
+  for (const char* router : {"a", "b"}) {
+    apply_action(StartRouterAction{router, DiskChoice::kEmpty});
+  }
+  run_for(5s);
+  EXPECT_TRUE(get_status("a").is_ready);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -1,5 +1,5 @@
 // The tunnels that fitted together before routers or links went missing all return.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "scenario.h"
 

@@ -68,5 +68,21 @@ TEST_F(ReturningLink, CausesNoSearchForTunnelsThatHaveTheirLeastMetric) {
   EXPECT_LT(get_status("a").counters.at("path_searches") - search_count, 10);
 }
 
+TEST_F(ReturningLink, CountsAReoptimizationAsFinishedOnlyAfterItsMove) {
+  start_network({{"ab", 1000, 10, 50ms}, {"bd"}, {"ac", 1000, 20}, {"cd", 1000, 20}});
+  set_drain({DrainKind::kLink, "bd"}, true);
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1});
+  wait_for_convergence();
+  set_drain({DrainKind::kLink, "bd"}, false);
+  run_for(500ms);
+  const std::uint64_t visit_count = get_status("a").counters.at("reoptimizations_scheduled");
+  for (int step = 0; step < 500 && get_status("a").counters.at("reoptimizations_finished") < visit_count;
+       ++step) {
+    run_for(10ms);
+  }
+  EXPECT_EQ(get_status("a").counters.at("reoptimizations_finished"), visit_count);
+  EXPECT_THAT(get_path("a/t"), Contains("bd"));
+}
+
 }  // namespace
 }  // namespace pomona

@@ -123,5 +123,20 @@ TEST(ProtectedPairTest, ReasonNamesTheFullLinkOfTheSecondPath) {
   EXPECT_THAT(reason.blocking_links, testing::ElementsAre(testing::Field(&BlockingLink::link, "l2")));
 }
 
+TEST(ProtectedPairTest, LinksOfOneNameAreOneRisk) {
+  const auto make_link = [](const char* name, const char* neighbor) {
+    return AdvertisedLink{{name, neighbor, 100, 100}, /*adjacency_id=*/1};
+  };
+  Graph graph;
+  graph.set_router("a", std::array{make_link("uplink", "b"), make_link("ac", "c")});
+  graph.set_router("b", std::array{make_link("uplink", "a"), make_link("bd", "d")});
+  graph.set_router("c", std::array{make_link("ac", "a"), make_link("uplink", "d")});
+  graph.set_router("d", std::array{make_link("bd", "b"), make_link("uplink", "c")});
+  PathFinder finder(graph, make_router_id("a"));
+  const PathQuery query{graph.find_node(make_router_id("a")), graph.find_node(make_router_id("d")), 1};
+  ASSERT_TRUE(finder.find_path(BandwidthView(graph), query));
+  EXPECT_FALSE(find_protected_pair(finder, BandwidthView(graph), query));
+}
+
 }  // namespace
 }  // namespace pomona

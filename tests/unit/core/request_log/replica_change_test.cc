@@ -236,9 +236,12 @@ TEST_F(RequestLogTest, DiskFromWithinAPendingReplacementOfTheOnlyReplicaLacksNoW
   commit_entry("t1");
   EXPECT_EQ(change_replicas({"d"}), "");
   const StoredState old_disk = get_node(kOwner).disk;
-  if (get_write_error().empty()) {
-    commit_entry(committed_keys.emplace_back("t2"));
+  const std::uint64_t index = append_entry("t2", "value");
+  run_for(std::chrono::seconds(2));
+  if (get_owner().get_commit_index() >= index) {
+    committed_keys.emplace_back("t2");
   }
+  EXPECT_THAT(get_write_error(), testing::HasSubstr("is moving from the replicas [a] to [d]"));
   restart_node_on_disk(kOwner, old_disk);
   restart_and_settle("d");
   expect_committed_keys(committed_keys);

@@ -445,5 +445,20 @@ TEST(SmallRequestLogTest, EveryReplicaCountCommitsAndRestarts) {
   }
 }
 
+TEST_F(RequestLogTest, HintsLeaveTheLogToWritesWhileABatchIsUncommitted) {
+  constexpr std::size_t kHintCount = 2000;
+  for (std::size_t index = 0; index < kHintCount; ++index) {
+    get_owner().save_hint(fmt::format("hint{}", index), "value");
+  }
+  get_node(kOwner).is_disk_stalled = true;
+  run_for(kHintDelay + std::chrono::milliseconds(500));
+  EXPECT_THAT(load_stored_copy("a").entries,
+              testing::SizeIs(testing::AllOf(testing::Gt(0), testing::Le(64))));
+
+  get_node(kOwner).is_disk_stalled = false;
+  run_for(std::chrono::seconds(1));
+  EXPECT_EQ(get_owner().get_entries().size(), kHintCount);
+}
+
 }  // namespace
 }  // namespace pomona

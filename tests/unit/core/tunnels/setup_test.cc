@@ -155,6 +155,29 @@ TEST_F(SetupTest, RequestWithoutAPathQueriesTheOwnersAtItsDeadline) {
   EXPECT_THAT(setup.unconfirmed_edges, testing::Contains(get_edges().back()));
 }
 
+TEST_F(SetupTest, RefusalRechecksADatabaseThatHasImprovedSinceTheSearch) {
+  set_free_bandwidth(0);
+  pomona::Setup& setup = add_request("t", 600);
+  setup.kind = SetupKind::kBackupRequest;  // It needs no reports once the owners have had their time.
+  setup.round.confirmation_start = setup.round.confirmation_end = context.now.monotonic;
+  advance_time(get_refusal_delay(settings.timers));
+  ASSERT_TRUE(queue.has_due_step() && !engine.run_next_step());
+
+  set_free_bandwidth(1000);
+  queue.handle_bandwidth_improved();
+
+  ASSERT_THAT(run_due_steps(), IsEmpty());
+  EXPECT_TRUE(setup.is_in<setup_state::Signaling>());
+}
+
+TEST_F(SetupTest, CanceledMoveOfAPartnerIsFollowedByAReview) {
+  Tunnel& tunnel = add_tunnel("t");
+  pomona::Setup& move = add_move(tunnel, SetupKind::kPartnerMove);
+  reviews.due.clear();
+  engine.cancel_setup(&move);
+  EXPECT_THAT(reviews.due, ElementsAre(tunnel.id));
+}
+
 TEST_F(SetupTest, NoMoveExpiresUntried) {
   const pomona::Setup& mandatory = add_move(add_tunnel("mandatory"), SetupKind::kReplacement);
   add_move(add_tunnel("optional"), SetupKind::kReoptimization);
