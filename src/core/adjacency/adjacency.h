@@ -23,7 +23,7 @@
 namespace pomona {
 
 inline constexpr wire::ProtocolVersion kMinProtocolVersion = wire::PROTOCOL_VERSION_0_3;
-inline constexpr wire::ProtocolVersion kMaxProtocolVersion = wire::PROTOCOL_VERSION_0_3;
+inline constexpr wire::ProtocolVersion kMaxProtocolVersion = wire::PROTOCOL_VERSION_0_4;
 
 class Adjacency {
  public:
@@ -126,6 +126,7 @@ class Adjacency {
   void set_liveness_session(LivenessSessionId session) { connection_->liveness_session = session; }
   void set_thread_lease(const ThreadLease& lease, TimePoint now);
   [[nodiscard]] bool is_link_fast() const { return connection_->pacer.get_window().is_fast(); }
+  [[nodiscard]] bool are_datagrams_blocked() const { return connection_->datagrams.is_blocked(); }
   // Whether keepalives must carry the ages, although the thread relays them.
   [[nodiscard]] bool needs_own_ages(TimePoint now) const;
 

@@ -20,6 +20,7 @@ constexpr Duration kStallGrace = std::chrono::seconds(3);
 constexpr Duration kMaxThreadLeaseExtension = std::chrono::seconds(30);
 // On a link whose threads relay, the loops' keepalives carry only acknowledgments and digests.
 constexpr Duration kRelayedKeepaliveInterval = std::chrono::milliseconds(900);
+constexpr Duration kMaxQuietRoundTrip = std::chrono::milliseconds(100);
 // Four times what a peer needs to handle a byte of signaling.
 constexpr Duration kPayloadByteTime{1};
 
@@ -160,11 +161,21 @@ void Adjacency::update_expiry() {
   const Duration round_trip =
       uses_datagrams ? std::min(window.get_base_round_trip(), kMaxHoldTime / 2) : Duration{};
   const bool is_stalled = connection.lease.get_last_echo_time() < connection.stall_time;
-  const Duration grace = std::max({grace_.base, std::min(connection.renewal_grace, grace_.max_renewal_grace),
-                                   is_stalled ? kStallGrace : Duration{}});
   const Timers timers = get_negotiated_timers();
-  connection.expiry =
-      connection.lease.get_expiry() + (connection.is_outbound_broken ? Duration{} : grace + round_trip);
+  // A later renewal by the loop shows that only the datagrams of the threads have stopped.
+  const bool is_timed_by_threads =
+      connection.thread_lease.is_punctual &&
+      connection.lease.get_expiry() <=
+          connection.thread_lease.expiry + 2 * get_lease_timers(timers).keepalive_interval;
+  const Duration grace =
+      is_timed_by_threads
+          ? Duration{}
+          : std::max({grace_.base, std::min(connection.renewal_grace, grace_.max_renewal_grace),
+                      is_stalled ? kStallGrace : Duration{}});
+  connection.expiry = connection.is_outbound_broken ? connection.lease.get_expiry()
+                                                    : std::max(connection.lease.get_expiry() + round_trip,
+                                                               connection.lease.get_delivery_expiry()) +
+                                                          grace;
   // Behind a small window and a queue, a late renewal is probably queued, and an early poll would join it.
   constexpr Duration kMinQueueingDelay = std::chrono::milliseconds(20);
   const bool is_congested =
@@ -179,7 +190,8 @@ void Adjacency::update_expiry() {
     const TimePoint expiry =
         connection.silence.get_expiry() + kPayloadByteTime * window.get_payload_flight_bytes();
     connection.expiry = std::min(connection.expiry, expiry);
-    connection.held_expiry = connection.silence.is_limit() ? connection.held_expiry : connection.expiry;
+    connection.held_expiry =
+        connection.silence.is_limit() ? connection.held_expiry : std::min(connection.held_expiry, expiry);
     connection.poll_time = std::min(connection.poll_time, expiry - compute_poll_lead(timers, round_trip));
   }
   if (connection.is_stream_stalled) {
@@ -191,7 +203,8 @@ void Adjacency::update_expiry() {
 void Adjacency::set_thread_lease(const ThreadLease& lease, TimePoint now) {
   Connection& connection = *connection_;
   const ThreadLease old_lease = std::exchange(connection.thread_lease, lease);
-  if (lease.arrival_time == old_lease.arrival_time && lease.is_relayed == old_lease.is_relayed) {
+  if (lease.arrival_time == old_lease.arrival_time && lease.is_relayed == old_lease.is_relayed &&
+      lease.is_punctual == old_lease.is_punctual) {
     return;
   }
   connection.is_keepalive_due |= old_lease.is_relayed && !lease.is_relayed;
@@ -203,11 +216,12 @@ void Adjacency::set_thread_lease(const ThreadLease& lease, TimePoint now) {
   connection.has_polled = connection.has_polled && connection.poll_time <= now;
 }
 
-// Short timers need the loops' keepalives.
+// Short timers need the loops' keepalives. So does a long link, whose poll must leave before the thread has
+// missed a datagram.
 bool Adjacency::is_mutually_relayed() const {
   const Timers timers = get_negotiated_timers();
   return connection_->thread_lease.is_relayed && connection_->is_peer_relayed &&
-         timers == get_lease_timers(timers);
+         connection_->thread_lease.round_trip <= kMaxQuietRoundTrip && timers == get_lease_timers(timers);
 }
 
 bool Adjacency::may_skip_keepalive(TimePoint now) const {

@@ -28,7 +28,8 @@ tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message
   if (!is_newest(message)) {
     return {};
   }
-  peer_timestamp_us_ = message.timestamp_us();
+  const bool is_repeated =
+      std::exchange(peer_timestamp_us_, message.timestamp_us()) == message.timestamp_us();
   timing_.received_at = received_at;
   if (message.echo_timestamp_us() != 0) {
     const Duration elapsed = std::max(received_at - get_echoed_time(message), Duration{});
@@ -36,6 +37,14 @@ tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message
         elapsed - Duration(std::min<std::uint64_t>(message.echo_delay_us(), elapsed.count()));
     // One late frame does not count.
     timing_.round_trip = std::min(round_trip, std::exchange(last_round_trip_, round_trip));
+    // An end that runs sends once an interval. Otherwise the message may have waited for it, and not in a
+    // queue.
+    if (!is_repeated && received_at <= last_sent_at_ + timers.keepalive_interval) {
+      const Duration credit = std::min(elapsed - round_trip, timers.keepalive_interval);
+      delivery_expiry_ =
+          std::max(delivery_expiry_, get_echoed_time(message) + credit +
+                                         std::min(round_trip, timers.hold_time) + timers.hold_time);
+    }
   }
   extend_term(message, received_at, timers);
   return {};

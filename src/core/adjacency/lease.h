@@ -16,8 +16,9 @@ namespace pomona {
 struct ThreadLease {
   // Only the thread ends it, after it has read its socket. Until then the adjacency outlasts late loops.
   bool is_held = false;
-  bool is_relayed = false;  // The thread sends the ages, so the loop's keepalives need none.
-  Duration round_trip{};    // No wait of a loop lengthens it.
+  bool is_relayed = false;   // The thread sends the ages, so the loop's keepalives need none.
+  bool is_punctual = false;  // Both threads get a core at once, so no lag of a loop explains silence.
+  Duration round_trip{};     // No wait of a loop lengthens it.
   TimePoint expiry;
   TimePoint echo_time;  // See Lease::get_last_echo_time.
   TimePoint arrival_time;
@@ -49,6 +50,9 @@ class Lease {
   // Whether the peer's lease rests on so old an echo that it should not wait for the next tick.
   [[nodiscard]] bool is_echo_urgent(const Timers& timers) const;
   [[nodiscard]] TimePoint get_expiry() const { return expires_at_; }
+  // The same without the time that the newest message and its echo have spent on the link, so that a queue
+  // does not end a link that keeps delivering. It is at most one hold time later.
+  [[nodiscard]] TimePoint get_delivery_expiry() const { return delivery_expiry_; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_sent_at_; }
   // The link has worked in both directions at or after this time.
   [[nodiscard]] TimePoint get_last_echo_time() const { return last_echo_time_; }
@@ -62,6 +66,7 @@ class Lease {
 
   TimePoint epoch_;  // Just before the connection started, so that no timestamp is 0.
   TimePoint expires_at_;
+  TimePoint delivery_expiry_;
   TimePoint last_sent_at_;
   TimePoint last_echo_time_ = epoch_;
   std::uint64_t peer_timestamp_us_ = 0;

@@ -14,6 +14,12 @@ constexpr Duration kSaturatedPassInterval = milliseconds(40);
 // A loop that is this late shows a saturated machine, which then counts as such for kSaturationMemoryTime.
 constexpr Duration kSaturatedLoopLag = milliseconds(20);
 constexpr Duration kSaturationMemoryTime = std::chrono::seconds(1);
+// Between two looks for overdue evidence there. Most of it is that of broken LSPs, whose repairs need the
+// cores.
+constexpr Duration kSaturatedRetryInterval = milliseconds(100);
+constexpr Duration kToleratedThreadLag = milliseconds(2);
+// A loop this late for its report of expired evidence is urgent.
+constexpr Duration kUrgentReportLag = milliseconds(10);
 
 }  // namespace
 
@@ -102,6 +108,8 @@ void LivenessAgent::update_evidence(Listing& listing) {
 LivenessOutput LivenessAgent::run_pass(TimePoint now, const LoopState& loop) {
   // After the reads. No evidence is then newer than the listing for which it is sent.
   apply_commands();
+  average_lag_ +=
+      (std::clamp(now - std::min(planned_time_, now), Duration{}, kMaxEvidenceAge) - average_lag_) / 8;
   if (loop.due_time < now - kSaturatedLoopLag) {
     saturated_until_ = now + kSaturationMemoryTime;
   }
@@ -111,7 +119,7 @@ LivenessOutput LivenessAgent::run_pass(TimePoint now, const LoopState& loop) {
   const bool is_tick = take_tick(now) && loop.hung_since > now - kMaxHangTime;
   due_time_ = tick_time_;
   for (LivenessPeer& peer : peers_) {
-    output.wakes_loop |= peer.update_state(now);
+    output.wakes_loop |= peer.update_state(now, average_lag_ > kToleratedThreadLag);
     due_time_ = std::min(due_time_, peer.get_lease_deadline());
     if (is_tick) {
       peer.begin_keepalive(now);
@@ -137,7 +145,13 @@ LivenessOutput LivenessAgent::run_pass(TimePoint now, const LoopState& loop) {
   for (LivenessPeer& peer : peers_) {
     peer.finish_keepalive(now, scratch_, output.datagrams);
   }
+  if (const TimePoint deadline = channel_.get_report_deadline(); deadline != kNever) {
+    output.is_loop_urgent = deadline + kUrgentReportLag <= now;
+    due_time_ = std::min(due_time_,
+                         output.is_loop_urgent ? now + kSaturatedPassInterval : deadline + kUrgentReportLag);
+  }
   output.wakes_loop = output.wakes_loop && channel_.post_notification();
+  planned_time_ = std::max(due_time_, earliest_pass_time_);
   return output;
 }
 
@@ -168,8 +182,6 @@ void LivenessAgent::check_listing(Listing& listing, TimePoint now, TimePoint max
   if (listing.confirmed_at > now - listing.limit.age) {
     return;
   }
-  output.is_loop_urgent |= listing.is_head_end && listing.confirmed_at <= now - kTargetEvidenceAge &&
-                           listing.confirmed_at > now - kFailureReportDeadline;
   if (LivenessPeer* downstream = find_peer(listing.source.session);
       downstream != nullptr && listing.confirmed_at > now - kMaxEvidenceAge) {
     output.wakes_loop |= downstream->take_late_evidence(listing.confirmed_at + listing.limit.age, now);
@@ -195,9 +207,14 @@ void LivenessAgent::schedule_listing(const Listing& listing, TimePoint now) {
   }
   if (listing.listed_evidence <= now - kMaxEvidenceAge) {
     // It has expired at the head-end, so only its return there is urgent.
-    time = listing.is_head_end ? now + kEarlyTickInterval : kNever;
-  } else if (time <= now) {
-    time = now + std::min(listing.limit.hop_allowance - 2 * kAgeMargin, kMinAgeRetryInterval);
+    due_time_ = std::min(due_time_,
+                         listing.is_head_end && now >= saturated_until_ ? now + kEarlyTickInterval : kNever);
+    return;
+  }
+  if (time <= now) {
+    time = now + (now < saturated_until_
+                      ? kSaturatedRetryInterval
+                      : std::min(listing.limit.hop_allowance - 2 * kAgeMargin, kMinAgeRetryInterval));
   }
   due_time_ = std::min(due_time_, time);
 }

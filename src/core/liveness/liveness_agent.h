@@ -23,7 +23,8 @@ struct LoopState {
 struct LivenessOutput {
   std::vector<LivenessDatagram> datagrams;
   bool wakes_loop = false;  // The host then runs a slice of the router.
-  // The evidence of a tunnel is about to expire, so the loop must report that however busy the machine is.
+  // The evidence of a tunnel may have expired, and the loop must report that however busy the machine is. It
+  // applies until the next pass.
   bool is_loop_urgent = false;
 };
 
@@ -66,6 +67,8 @@ class LivenessAgent {
   TimePoint tick_time_ = kNever;
   TimePoint due_time_ = kNever;
   TimePoint earliest_pass_time_;
+  TimePoint planned_time_ = kNever;  // For which the last pass has planned the next one.
+  Duration average_lag_{};
   TimePoint saturated_until_ = TimePoint::min();
 };
 

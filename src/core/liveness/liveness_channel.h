@@ -14,6 +14,7 @@ namespace pomona {
 
 // What the send window has measured. The thread's datagrams bypass that window.
 enum class LinkRate : std::uint8_t {
+  kBlocked,  // Those of the loop get no answer. The thread sends nothing, unless its own do.
   kSlow,     // The thread sends nothing, unless its neighbor does.
   kUnknown,  // A loop that waits for a core cannot measure it. The thread sends short lists.
   kFast,
@@ -30,10 +31,11 @@ struct LivenessSession {
   std::atomic<LinkRate> link_rate = LinkRate::kSlow;
 
   // The thread writes these.
-  std::atomic<Duration> round_trip;  // These four are those of ThreadLease.
+  std::atomic<Duration> round_trip;  // These five are those of ThreadLease.
   std::atomic<TimePoint> expiry;
   std::atomic<TimePoint> echo_time;
   std::atomic<TimePoint> arrival_time;
+  std::atomic<bool> is_punctual = false;
   std::atomic<bool> holds_lease = false;
   std::atomic<bool> relays_ages = false;  // They arrive, so the loop need not send any.
   std::atomic<bool> is_released = false;  // The thread has seen the session's end.
@@ -90,6 +92,8 @@ class LivenessChannel {
   [[nodiscard]] TimePoint find_evidence(const EvidenceSource& source) const;
   // Makes the thread run by `time`.
   void request_pass(TimePoint time) { requested_time_ = std::min(requested_time_, time); }
+  // Follows each slice: the next one must run by `time`, when the evidence of a tunnel may expire.
+  void set_report_deadline(TimePoint time) { report_deadline_.store(time, std::memory_order_relaxed); }
   // Returns whether the calls since the last one need the host to wake the thread.
   [[nodiscard]] bool take_wakeup();
   // Whether the thread has changed a session's flags, or has found evidence that is late or has returned.
@@ -98,6 +102,9 @@ class LivenessChannel {
 
   // For the thread.
   const liveness_command::Variant* pop_command() { return commands_.pop_value(); }
+  [[nodiscard]] TimePoint get_report_deadline() const {
+    return report_deadline_.load(std::memory_order_relaxed);
+  }
   // Precedes the last pop_command before a sleep, so that no wake-up is lost.
   void set_wakeup_time(TimePoint time) { wakeup_time_ = time; }
   // Returns whether the host must wake the loop.
@@ -106,6 +113,7 @@ class LivenessChannel {
  private:
   SpscQueue<liveness_command::Variant> commands_;
   std::atomic<TimePoint> wakeup_time_ = kNever;
+  std::atomic<TimePoint> report_deadline_ = kNever;
   std::atomic<bool> has_notification_ = false;
 
   // Only the loop uses these.

@@ -6,8 +6,6 @@ namespace pomona {
 namespace {
 
 constexpr std::size_t kTaggedAgesPerDatagram = 150;  // An age and its tag take up to 7 bytes.
-// After this much silence, a firewall probably blocks the datagrams, and they leave this far apart.
-constexpr Duration kBlockedPathInterval = std::chrono::seconds(5);
 constexpr Duration kLossyPathTime = std::chrono::minutes(1);
 // Ages outside the send window could keep a longer queue full, so the loop takes them over for
 // kQueueMemoryTime.
@@ -37,6 +35,7 @@ void LivenessPeer::handle_datagram(const wire::LivenessDatagram& datagram, TimeP
   received_number_ = std::max(received_number_, message.datagram_number());
   if (is_newest) {
     is_peer_active_ = datagram.is_active();
+    is_peer_late_ = datagram.is_late();
     has_peer_seen_loss_ = datagram.has_seen_loss();
   }
   if (message.echo_timestamp_us() == 0) {
@@ -90,7 +89,9 @@ void LivenessPeer::update_max_age_count(TimePoint now) {
   }
 }
 
-bool LivenessPeer::update_state(TimePoint now) {
+bool LivenessPeer::update_state(TimePoint now, bool is_thread_late) {
+  is_thread_late_ = is_thread_late;
+  session_->is_punctual.store(!is_thread_late && !is_peer_late_, std::memory_order_relaxed);
   const Timers timers = get_timers();
   is_peer_active_ &= has_arrival_since(now - timers.hold_time);
   update_max_age_count(now);
@@ -99,7 +100,8 @@ bool LivenessPeer::update_state(TimePoint now) {
   // A lease starts a round trip before its renewal arrives.
   const TimePoint expiry = echo_delay_ == Duration::max()
                                ? now
-                               : lease_.get_expiry() + std::min(base_round_trip_, kMaxHoldTime / 2);
+                               : std::max(lease_.get_expiry() + std::min(base_round_trip_, kMaxHoldTime / 2),
+                                          lease_.get_delivery_expiry());
   lease_deadline_ = now < expiry ? expiry : kNever;
 
   const Duration max_gap = timers.keepalive_interval * 3 / 2;
@@ -122,9 +124,9 @@ bool LivenessPeer::take_late_evidence(TimePoint due_time, TimePoint now) {
 }
 
 void LivenessPeer::begin_keepalive(TimePoint now) {
-  const bool is_blocked = std::max(get_arrival_time(), session_->start_time) + kBlockedPathInterval < now;
-  is_keepalive_begun_ = (link_rate_ != LinkRate::kSlow || is_peer_active_) &&
-                        (!is_blocked || lease_.get_last_send_time() + kBlockedPathInterval <= now);
+  const bool is_blocked =
+      session_->link_rate == LinkRate::kBlocked && !has_arrival_since(now - kMaxEvidenceAge);
+  is_keepalive_begun_ = !is_blocked && (link_rate_ != LinkRate::kSlow || is_peer_active_);
 }
 
 void LivenessPeer::add_age(const Listing& listing, TimePoint evidence) {
@@ -143,6 +145,7 @@ void LivenessPeer::finish_keepalive(TimePoint now, wire::LivenessDatagram& scrat
   scratch.Clear();
   lease_.fill_message(*scratch.mutable_lease(), now);
   scratch.set_is_active(link_rate_ != LinkRate::kSlow);
+  scratch.set_is_late(is_thread_late_);
   scratch.set_has_seen_loss(now < lossy_until_);
   for (std::size_t first = 0; first == 0 || first < ages_.size(); first += kTaggedAgesPerDatagram) {
     const std::size_t end = std::min(first + kTaggedAgesPerDatagram, ages_.size());

@@ -25,7 +25,7 @@ class LivenessPeer {
   // Ignores an invalid `datagram`.
   void handle_datagram(const wire::LivenessDatagram& datagram, TimePoint arrival_time);
   // Precedes each pass. Returns whether the loop must learn of a change.
-  bool update_state(TimePoint now);
+  bool update_state(TimePoint now, bool is_thread_late);
   // Returns whether the loop should ask this peer for evidence that has passed its limit at `due_time`.
   bool take_late_evidence(TimePoint due_time, TimePoint now);
 
@@ -74,6 +74,8 @@ class LivenessPeer {
   std::size_t max_age_count_ = 0;         // In one keepalive.
   TimePoint growth_time_;                 // Of `max_age_count_`.
   LinkRate link_rate_ = LinkRate::kSlow;  // The highest since the last queue.
+  bool is_thread_late_ = false;
+  bool is_peer_late_ = false;
   bool is_peer_active_ = false;
   bool has_peer_seen_loss_ = false;
   bool can_list_ages_ = false;

@@ -39,8 +39,8 @@ constexpr Duration kMaxLoadGap = seconds(1);
 
 // The delay rises steeply, since a short wait adds a wake-up.
 constexpr int kBatchingDelayPerLag = 32;
-// The default keepalive_interval: all payload then joins the keepalives, and adds no wake-up or frame.
-constexpr Duration kMaxBatchingDelay = milliseconds(200);
+// Each hop of a setup can take this long. See journal/liveness-thread.md.
+constexpr Duration kMaxBatchingDelay = milliseconds(100);
 
 // With one slice of planning in each batch, 600 routers on 4 cores let evidence expire.
 constexpr int kPlanningPausePerTimeoutGrace = 2;

@@ -32,17 +32,24 @@ void LivenessSessions::open_session(Adjacency& adjacency) {
   context_.output.liveness_sessions.emplace_back(link, session.id);
 }
 
+LinkRate LivenessSessions::get_link_rate(const Adjacency& adjacency) const {
+  if (adjacency.are_datagrams_blocked()) {
+    return LinkRate::kBlocked;
+  }
+  const LinkRate unproven_rate = context_.overload.is_batching() ? LinkRate::kUnknown : LinkRate::kSlow;
+  return adjacency.is_link_fast() ? LinkRate::kFast : unproven_rate;
+}
+
 void LivenessSessions::exchange_state(Adjacency& adjacency, LivenessSession& session) {
   const Timers timers = get_lease_timers(adjacency.get_negotiated_timers());
   session.keepalive_interval.store(timers.keepalive_interval, std::memory_order_relaxed);
   session.hold_time.store(timers.hold_time, std::memory_order_relaxed);
-  const LinkRate unproven_rate = context_.overload.is_batching() ? LinkRate::kUnknown : LinkRate::kSlow;
-  session.link_rate.store(adjacency.is_link_fast() ? LinkRate::kFast : unproven_rate,
-                          std::memory_order_relaxed);
+  session.link_rate.store(get_link_rate(adjacency), std::memory_order_relaxed);
   // The thread writes the flags last.
   const ThreadLease lease{
       .is_held = session.holds_lease,
       .is_relayed = session.relays_ages && !adjacency.needs_own_ages(context_.now.monotonic),
+      .is_punctual = session.is_punctual,
       .round_trip = session.round_trip,
       .expiry = session.expiry,
       .echo_time = session.echo_time,
@@ -70,6 +77,11 @@ void LivenessSessions::apply_notification() {
     update_links();
     evidence_.handle_thread_notification();
   }
+}
+
+bool LivenessSessions::take_wakeup() {
+  channel_.set_report_deadline(std::max(evidence_.get_change_time(), context_.now.monotonic));
+  return channel_.take_wakeup();
 }
 
 std::size_t LivenessSessions::count_relayed_links() const {

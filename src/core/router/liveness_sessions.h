@@ -22,13 +22,14 @@ class LivenessSessions {
   void update_links();
   [[nodiscard]] bool has_notification() const { return channel_.has_notification(); }
   void apply_notification();
-  // See LivenessChannel::take_wakeup.
-  [[nodiscard]] bool take_wakeup() { return channel_.take_wakeup(); }
+  // Ends each slice. Returns whether the host must wake the thread.
+  [[nodiscard]] bool take_wakeup();
   // The links whose leases and ages the thread keeps.
   [[nodiscard]] std::size_t count_relayed_links() const;
 
  private:
   void open_session(Adjacency& adjacency);
+  [[nodiscard]] LinkRate get_link_rate(const Adjacency& adjacency) const;
   void exchange_state(Adjacency& adjacency, LivenessSession& session);
 
   Context& context_;

@@ -117,7 +117,7 @@ StatusView Daemon::get_status() {
   status.settings_digest = configuration_.settings_digest;
   status.peer_address_digest = configuration_.peer_address_digest;
   records_->add_counters(status.counters);
-  const TransportCounters& transport = transport_.get_counters();
+  const TransportCounters transport = host_.get_transport_counters();
   status.counters.insert({{"wakeups", loop_.get_wakeup_count()},
                           {"slices", host_.get_slice_count()},
                           {"cpu_time_us", read_clock(CLOCK_PROCESS_CPUTIME_ID).count()},

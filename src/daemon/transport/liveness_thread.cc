@@ -150,6 +150,7 @@ class LivenessThread::Worker {
         outgoing_.push_back({due_time, std::move(datagram)});
       }
     }
+    owner_.monitor_.set_loop_urgent(output.is_loop_urgent);
     if (output.wakes_loop) {
       eventfd_write(owner_.loop_signal_.get(), 1);
     }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
@@ -13,11 +14,16 @@ namespace {
 
 // Beyond the lateness of the loop's timers. It spares a punctual loop the read of its state.
 constexpr Duration kToleratedLoopDelay = std::chrono::milliseconds(20);
+// Between those of the loops and of the liveness threads.
+constexpr int kUrgentNiceValue = -10;
 
 }  // namespace
 
 LoopMonitor::LoopMonitor(const Poller& poller)
-    : poller_(poller), stat_file_(open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)) {
+    : poller_(poller),
+      stat_file_(open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)),
+      thread_id_(gettid()),
+      nice_value_(getpriority(PRIO_PROCESS, thread_id_)) {
   pthread_getcpuclockid(pthread_self(), &cpu_clock_);
 }
 
@@ -33,6 +39,12 @@ LoopState LoopMonitor::sample_state(TimePoint now) {
     return {.due_time = due_time};
   }
   return {.due_time = due_time, .hung_since = std::max(healthy_time_, due_time)};
+}
+
+void LoopMonitor::set_loop_urgent(bool is_urgent) {
+  if (std::exchange(is_urgent_, is_urgent) != is_urgent) {
+    setpriority(PRIO_PROCESS, thread_id_, is_urgent ? std::min(kUrgentNiceValue, nice_value_) : nice_value_);
+  }
 }
 
 // The state follows the thread's name, which is in parentheses. See proc_pid_stat(5).

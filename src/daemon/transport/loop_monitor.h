@@ -16,14 +16,19 @@ class LoopMonitor {
   // The calling thread is the one that runs `poller`.
   explicit LoopMonitor(const Poller& poller);
 
-  // For one other thread.
+  // These two are for one other thread.
   LoopState sample_state(TimePoint now);
+  // An urgent loop goes before the other loops of the machine, if the process may raise priorities.
+  void set_loop_urgent(bool is_urgent);
 
  private:
   [[nodiscard]] bool is_loop_runnable() const;
 
   const Poller& poller_;
   FileDescriptor stat_file_;
+  const pid_t thread_id_;
+  const int nice_value_;
+  bool is_urgent_ = false;
   clockid_t cpu_clock_{};
   TimePoint due_time_;         // At the last sample.
   TimePoint healthy_time_;     // Of the last sample that found the loop not hung.

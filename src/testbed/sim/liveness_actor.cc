@@ -2,6 +2,17 @@
 
 namespace pomona {
 
+void LivenessActor::post_datagram(LivenessSessionId session, TimePoint arrival_time, std::string bytes) {
+  datagrams_.emplace(arrival_time, LivenessDatagram{session, std::move(bytes)});
+  schedule_read();
+}
+
+void LivenessActor::schedule_read() {
+  if (environment_.options.seed % 2 == 1 && !datagrams_.empty()) {
+    schedule_step(datagrams_.begin()->first);
+  }
+}
+
 // After a resumption the thread runs before the loop, since it has the higher priority.
 void LivenessActor::set_paused(bool is_paused) {
   is_paused_ = is_paused;
@@ -39,6 +50,7 @@ void LivenessActor::run_step() {
   if (const TimePoint deadline = agent_.update_deadline(); deadline != kNever) {
     schedule_step(std::max(deadline - clock_offset_, time));
   }
+  schedule_read();
 }
 
 }  // namespace pomona

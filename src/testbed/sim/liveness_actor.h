@@ -1,5 +1,5 @@
 // The liveness thread of one router process in virtual time. It has a core whenever it needs one, and stops
-// only with its process. As on links within one machine, no datagram wakes it.
+// only with its process. With an even seed no datagram wakes it, as on links within one machine.
 #pragma once
 
 #include <map>
@@ -25,14 +25,13 @@ class LivenessActor : public std::enable_shared_from_this<LivenessActor> {
         callbacks_(std::move(callbacks)) {}
 
   // `arrival_time` is a virtual time, and not in the past.
-  void post_datagram(LivenessSessionId session, TimePoint arrival_time, std::string bytes) {
-    datagrams_.emplace(arrival_time, LivenessDatagram{session, std::move(bytes)});
-  }
+  void post_datagram(LivenessSessionId session, TimePoint arrival_time, std::string bytes);
   void wake_thread() { schedule_step(environment_.scheduler.get_time()); }
   void set_paused(bool is_paused);
 
  private:
   void schedule_step(TimePoint time);
+  void schedule_read();
   void run_step();
 
   Environment& environment_;

@@ -1,6 +1,4 @@
 // Keepalives over links that lose, duplicate, reorder or block datagrams, and the timers of each link.
-#include <gtest/gtest-spi.h>
-
 #include "core/wire/frame.pb.h"
 #include "scenario.h"
 
@@ -173,9 +171,7 @@ TEST_F(Keepalives, FirewallAfterALongQueueEndsNoAdjacency) {
   EXPECT_EQ(get_loss_count(), 0);
 }
 
-// Expected to fail: see journal/bugs/queue_after_lost_datagrams_ends_adjacency.md.
 TEST_F(Keepalives, QueueAfterLostDatagramsEndsNoAdjacency) {
-  allow_violations("the lease expired");
   start_network({{"ab"}});
 
   for (int round = 0; round < 210; ++round) {
@@ -187,7 +183,7 @@ TEST_F(Keepalives, QueueAfterLostDatagramsEndsNoAdjacency) {
     run_for(11s);
   }
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_loss_count(), 0), "get_loss_count");
+  EXPECT_EQ(get_loss_count(), 0);
 }
 
 TEST_F(Keepalives, FirewallTakesNoTunnelOfALongPathDown) {
@@ -267,6 +263,7 @@ TEST_F(Keepalives, AgesReturnToTheStreamOfABusyLinkIfOneDirectionDropsDatagrams)
 
 TEST_F(Keepalives, DatagramsDoNotKeepAnAdjacencyWhoseStreamHasStalled) {
   allow_violations("the peer acknowledges no frame of the stream");
+  allow_violations("the first frame has no hello");  // The hook drops that of the next connection too.
   start_network({{"ab"}});
   run_for(3s);
   get_network().set_output_hook(
@@ -321,8 +318,10 @@ TEST_F(Keepalives, StallNoticeSuspendsAShortHoldTimeUntilTheNextFrame) {
   EXPECT_LE(measure_detection("ab"), 61ms);
 }
 
+// It applies to a link whose liveness threads exchange nothing.
 TEST_F(Keepalives, StallNoticeExtendsALeaseByThreeSeconds) {
   start_network({{"ab"}});
+  get_network().set_liveness_hook([](const std::string& /*router*/, std::string& bytes) { bytes.clear(); });
   run_for(3s);
 
   announce_stall("b");

@@ -412,9 +412,15 @@ TEST_F(OverloadTest, LateHeadEndGoesOnWithRemainingWork) {
 }
 
 TEST_F(OverloadTest, RequestThatTimesOutOnLateRoutersLeavesItsVictimUp) {
-  constexpr int kLinkCount = 8;
-  start_network({{"ab"}, {"bc"}, {"cd"}, {"de"}, {"ef"}, {"fg"}, {"gh"}, {"hi", 100}});
-  add_tunnel("a/victim", {.tail_end = "i", .bandwidth_mbps = 80, .priority = 7});
+  constexpr int kLinkCount = 18;
+  std::vector<ScenarioLink> links;
+  std::vector<std::string> routers{"a"};
+  for (int index = 1; index <= kLinkCount; ++index) {
+    links.push_back({routers.back() + get_name(index), index == kLinkCount ? 100 : 1000});
+    routers.push_back(get_name(index));
+  }
+  start_network(links);
+  add_tunnel("a/victim", {.tail_end = "s", .bandwidth_mbps = 80, .priority = 7});
   for (int cycle = 0; cycle < 10; ++cycle) {
     for (int index = 0; index <= kLinkCount; ++index) {
       apply_action(PauseRouterAction{get_name(index)});
@@ -428,12 +434,12 @@ TEST_F(OverloadTest, RequestThatTimesOutOnLateRoutersLeavesItsVictimUp) {
   const std::size_t down_count = get_down_count("a/victim");  // The pauses may have made it unconfirmed.
   // With explicit hops, the request first waits for bandwidth records, which leaves too little time.
   const TunnelSpec spec{
-      .tail_end = "i", .bandwidth_mbps = 80, .priority = 3, .constraints = {.explicit_hops = {{"b"}}}};
+      .tail_end = "s", .bandwidth_mbps = 80, .priority = 3, .constraints = {.explicit_hops = {{"b"}}}};
   // The resumption makes the head-end read the request without a batching delay.
   apply_action(PauseRouterAction{"a"});
   const PendingReply reply = submit_put("a/t", spec);
   apply_action(ResumeRouterAction{"a"});
-  run_with_late_routers(5s, {"a", "b", "c", "d", "e", "f", "g", "h", "i"});
+  run_with_late_routers(5s, routers);
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "timeout");
   run_for(10s);
   EXPECT_EQ(get_down_count("a/victim"), down_count);

@@ -34,7 +34,7 @@ TEST_F(FailureDetection, FramesBufferedDuringAPauseDoNotRenewTheLease) {
   run_for(Timers{}.hold_time - 300ms);
 
   EXPECT_FALSE(get_link("ab").is_up);
-  run_for(Timers{}.keepalive_interval + 60ms);  // The other end may still send a repair.
+  run_for(2 * Timers{}.keepalive_interval + 10ms);  // The other end may still send a repair.
   EXPECT_FALSE(get_tunnel("a/t").is_up);
 }
 

@@ -207,7 +207,7 @@ TEST_F(LivenessTest, PeerOfOlderProtocolIsRefusedWithAlarm) {
   EXPECT_EQ(alarm.code, "incompatible_version");
   EXPECT_THAT(
       alarm.message,
-      HasSubstr("router r1 offers protocol versions 2 to 2; expected one of 3 to 3: upgrade that router"));
+      HasSubstr("router r1 offers protocol versions 2 to 2; expected one of 3 to 4: upgrade that router"));
 }
 
 TEST(LongLinkTest, LongestValidDelayKeepsAdjacency) {

@@ -67,12 +67,12 @@ TEST_F(OverloadPolicyTest, BurstPausesPlanningAndIsBatchedInFullAboveItsLimit) {
   policy.record_planning(now);
   EXPECT_GT(policy.get_start_time(WorkClass::kPlanning), now + 1s);
   run_with_lag(400ms, 20ms);
-  EXPECT_EQ(policy.get_batching_delay(), 200ms);
+  EXPECT_EQ(policy.get_batching_delay(), 100ms);
 }
 
 TEST_F(OverloadPolicyTest, RepairWindowsEndTheWaitOfInputsAndLeaveAGap) {
   run_with_lag(5s, 100ms);
-  EXPECT_EQ(policy.get_input_delay(now), 200ms);
+  EXPECT_EQ(policy.get_input_delay(now), 100ms);
   ASSERT_TRUE(policy.open_repair_window(now, 1s));
 
   EXPECT_EQ(policy.get_input_delay(now), 0ms);
@@ -94,7 +94,7 @@ TEST_F(OverloadPolicyTest, SaturationSuspendsMovesAndLengthensPathTimeouts) {
   EXPECT_FALSE(policy.is_admitted(WorkClass::kMove));
   EXPECT_TRUE(policy.is_admitted(WorkClass::kRepair));
   EXPECT_EQ(policy.get_move_window(), 120);
-  EXPECT_EQ(policy.get_path_timeout(5, 30ms), 230ms + 10 * 200ms);
+  EXPECT_EQ(policy.get_path_timeout(5, 30ms), 230ms + 10 * 100ms);
   EXPECT_EQ(policy.get_lease_grace().base, Timers{}.hold_time);
 }
 

@@ -90,7 +90,7 @@ class SegmentRepairTest : public testing::Test {
   }
 
   void make_late(char router) {
-    for (TimePoint time; routers.at(router).context.overload.get_batching_delay() < 200ms; time += 100ms) {
+    for (TimePoint time; routers.at(router).context.overload.get_batching_delay() < 100ms; time += 100ms) {
       routers.at(router).context.overload.record_slice(time, time + 100ms);
     }
   }

@@ -1,0 +1,138 @@
+// Event loops that wait for a core or hang, while their liveness threads run.
+#include "core/wire/frame.pb.h"
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+class LivenessThreadTest : public Scenario {
+ protected:
+  void start_chain(int link_count, const RouterSettings& settings = {}) {
+    std::vector<ScenarioLink> links;
+    for (char router = 'a'; router < 'a' + link_count; ++router) {
+      links.push_back({{router, static_cast<char>(router + 1)}});
+    }
+    start_network(links, settings);
+    add_tunnel("a/t", {.tail_end = {static_cast<char>('a' + link_count)}, .bandwidth_mbps = 100});
+    run_for(1s);
+  }
+
+  void stall_loops(std::string_view routers, Duration duration, LoopStall stall = LoopStall::kWaitsForCore) {
+    for (const char router : routers) {
+      get_simulator().stall_loop({router}, stall, duration);
+    }
+  }
+
+  std::uint64_t get_counter(const std::string& router, const std::string& name) {
+    return get_status(router).counters.at(name);
+  }
+};
+
+TEST_F(LivenessThreadTest, LoopsThatWaitForACoreKeepTunnelsAndAdjacencies) {
+  start_chain(25);
+  stall_loops("bdefgkqrstz", 8s);
+  run_for(10s);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+  for (char router = 'a'; router <= 'z'; ++router) {
+    EXPECT_EQ(get_counter({router}, "adjacency_losses"), 0) << router;
+  }
+}
+
+TEST_F(LivenessThreadTest, LateHeadEndFindsRecentEvidence) {
+  start_chain(3);
+  stall_loops("a", 5s);
+  run_for(6s);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
+TEST_F(LivenessThreadTest, LateResvFindsRecentEvidence) {
+  start_chain(3);
+  const PendingReply reply = submit_put("a/late", {.tail_end = "d", .bandwidth_mbps = 100});
+  run_for(3500us);  // The Path has passed b.
+  stall_loops("b", 3s);
+  run_for(3020ms);
+  EXPECT_EQ(get_outcome(reply->value()), "ok");
+}
+
+TEST_F(LivenessThreadTest, CutBehindLateLoopsEndsTheEvidenceInTime) {
+  start_chain(4);
+  stall_loops("bcd", 4s);
+  cut_link("cd", CutMode::kSilent);
+  run_for(1901ms);
+  EXPECT_FALSE(get_tunnel("a/t").is_up);
+  run_for(3s);
+  repair_link("cd");
+}
+
+TEST_F(LivenessThreadTest, HungLoopEndsTheEvidenceInTimeAndThenItsAdjacencies) {
+  start_chain(3);
+  allow_violations("lost its path");
+  allow_violations("the lease expired");
+  stall_loops("c", 6s, LoopStall::kHung);
+  run_for(1901ms);
+  EXPECT_FALSE(get_tunnel("a/t").is_up);
+  EXPECT_EQ(get_counter("b", "adjacency_losses"), 0);
+  run_for(2s);
+  EXPECT_EQ(get_counter("b", "adjacency_losses"), 1);
+  run_for(3s);
+}
+
+// c gives the label of the broken LSP to a working one, and b handles neither the PathErr nor that Resv.
+TEST_F(LivenessThreadTest, ReusedLabelConfirmsNoBrokenTunnelBehindALateLoop) {
+  start_network({{"ab"}, {.name = "bc", .delay = 30ms}, {"cd"}, {"ce"}},
+                {.restoration = {.detours = false, .plans = false}});
+  add_tunnel("a/broken", {.tail_end = "d", .bandwidth_mbps = 100});
+  run_for(1s);
+  std::vector<Label> labels;
+  get_network().set_output_hook([&](const std::string& router, Output& output) {
+    for (const LinkFrame& link_frame : output.link_frames) {
+      if (wire::Frame frame; router == "c" && frame.ParseFromString(link_frame.bytes)) {
+        std::ranges::transform(frame.signaling().resvs(), std::back_inserter(labels), &wire::Resv::label);
+      }
+    }
+  });
+  const PendingReply reply = submit_put("a/working", {.tail_end = "e", .bandwidth_mbps = 100});
+  run_for(10ms);  // The Path is between b and c.
+  stall_loops("b", 3s);
+  cut_link("cd");
+  run_for(1901ms);
+  get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
+
+  EXPECT_THAT(labels, testing::ElementsAre(kMinLabel));
+  EXPECT_FALSE(get_tunnel("a/broken").is_up);
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  repair_link("cd");
+}
+
+TEST_F(LivenessThreadTest, RelaysTheLabelsThatARestartHasHandedOver) {
+  start_chain(3);
+  ASSERT_EQ(get_outcome(run_command("b", RestartRouter{})), "ok");
+  run_for(5s);
+  ASSERT_EQ(get_counter("b", "handovers_imported"), 1);
+  stall_loops("bcd", 4s);
+  run_for(5s);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
+TEST_F(LivenessThreadTest, EvidenceCrossesARouterOfProtocolVersion3) {
+  start_network({{"ab"}, {"bc"}, {"cd"}, {"de"}, {"ef"}, {"fg"}});
+  get_network().set_output_hook([](const std::string& /*router*/, Output& output) {
+    for (LinkFrame& link_frame : output.link_frames) {
+      if (wire::Frame frame; frame.ParseFromString(link_frame.bytes) && frame.has_hello()) {
+        frame.mutable_hello()->set_max_version(wire::PROTOCOL_VERSION_0_3);
+        link_frame.bytes = frame.SerializeAsString();
+      }
+    }
+  });
+  restart_router("d");
+  wait_for_convergence();
+  add_tunnel("a/t", {.tail_end = "g", .bandwidth_mbps = 100});
+  EXPECT_EQ(get_counter("c", "relayed_links"), 1);
+  EXPECT_EQ(get_counter("d", "relayed_links"), 0);
+  stall_loops("bfg", 4s);
+  run_for(20s);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
+}  // namespace
+}  // namespace pomona
