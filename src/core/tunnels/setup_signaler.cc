@@ -12,6 +12,7 @@ namespace {
 // No message is lost while its adjacencies live, so a setup without an answer is either a claim whose victims
 // do not leave, or is slowed by late routers. A retry would then add to their load, and take just as long.
 constexpr Duration kClaimTimeout = std::chrono::seconds(2);  // For each link with victims.
+constexpr Duration kDelayCheckInterval = std::chrono::seconds(6);
 
 bool is_preempting(const Setup& setup) {
   const auto* state = std::get_if<setup_state::Signaling>(&setup.state);
@@ -98,7 +99,7 @@ void SetupSignaler::send_path(Setup& setup, SelectedPath path) {
 // missed such links.
 Duration SetupSignaler::get_timeout(const Setup& setup, const SelectedPath& path) const {
   if (path.admission != ReserveMode::kPreempt) {
-    return kMaxSignalingTime;
+    return kDelayCheckInterval;
   }
   const BandwidthView& bandwidth = ted_.get_bandwidth();
   const auto claim_count = std::ranges::count_if(path.list_all_edges(), [&](EdgeIndex edge) {
@@ -229,9 +230,11 @@ std::string SetupSignaler::describe_refusal(const PathErrMessage& error, EdgeInd
 }
 
 bool SetupSignaler::record_timeout(Setup& setup) {
-  if (const TimePoint end = setup.last_attempt + kMaxSignalingTime;
-      get_now() < end && signaling_.awaits_evidence(setup.lsp->id)) {
-    queue_.set_state(setup, setup.state, end);
+  // A path whose delays have changed may be too long for its evidence, so the search is repeated.
+  if (get_now() < setup.last_attempt + kMaxSignalingTime &&
+      (!is_preempting(setup) || signaling_.awaits_evidence(setup.lsp->id)) &&
+      ted_.compute_delay_digest(setup.lsp->edges) == setup.lsp->delay_digest) {
+    queue_.set_state(setup, setup.state, get_now() + kDelayCheckInterval);
     return false;
   }
   ++timeout_count_;

@@ -197,6 +197,23 @@ TEST_F(EvidenceTest, ResvWithExpiredEvidenceWaitsForNewerEvidence) {
   EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 1);
 }
 
+TEST_F(EvidenceTest, RestorationLeavesAPathWhoseMeasuredDelayIsTooLong) {
+  allow_violations("link_delay_exceeded");
+  std::vector<ScenarioLink> links = make_chain(8, 1ms);
+  links.insert(links.end(), {{.name = "ai"}, {.name = "ai2", .metric = 1000}});
+  start_network(links, {.restoration = {.detours = false, .plans = false}});
+  add_tunnel("a/t", {.tail_end = "i", .bandwidth_mbps = 100});
+  for (const ScenarioLink& link : std::span(links).first(8)) {
+    get_simulator().set_link_conditions(link.name, {.queueing_delay = 140ms});
+  }
+  cut_link("ai");
+  run_for(20s);
+  EXPECT_EQ(get_path("a/t"), LinkNames{"ai2"});
+  for (const ScenarioLink& link : std::span(links).first(8)) {
+    get_simulator().set_link_conditions(link.name, {});
+  }
+}
+
 TEST_F(EvidenceTest, RepairWithExpiredEvidenceWaitsForNewerEvidence) {
   start_network({{"ab"}, {"bc"}, {"bd"}, {"dc"}});
   add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 100});
