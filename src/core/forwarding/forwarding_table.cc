@@ -148,7 +148,7 @@ void ForwardingTable::fill_status(StatusView& status) const {
 }
 
 void ForwardingTable::publish_changes() {
-  if (!has_current_prefixes_ && tunnels_.is_publishing()) {
+  if (!has_current_prefixes_ && (tunnels_.is_publishing() || has_current_tunnels_())) {
     publish_prefixes();
   }
   std::vector<TunnelId> changed_tunnels = tunnels_.take_changes();

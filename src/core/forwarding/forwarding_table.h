@@ -19,6 +19,9 @@ class ForwardingTable {
   ForwardingTable(Context& context, const RouterSettings& settings, const StoredState& stored_state,
                   std::uint64_t boot_id, const Ledger& ledger, Signaling& signaling, TunnelTable& tunnels);
 
+  // `check` says whether the head-end has every committed request, although the request log is not ready.
+  void set_current_tunnels_check(std::function<bool()> check) { has_current_tunnels_ = std::move(check); }
+
   // From the first call on, each change is a ForwardingEvent.
   [[nodiscard]] ForwardingView get_view();
   void start_label_quarantine() { hops_.get_allocator().enter_range(); }
@@ -81,7 +84,9 @@ class ForwardingTable {
   UnverifiedTimeRecorder unverified_time_;
 
   bool is_publishing_ = false;
-  // Until the request log has caught up, any tunnel may have lost or gained a prefix, so no entry has one.
+  std::function<bool()> has_current_tunnels_;
+  // Until the request log has read its quorum, any tunnel may have lost or gained a prefix, so no entry has
+  // one.
   bool has_current_prefixes_ = false;
   std::uint64_t version_ = 0;
   absl::btree_map<Label, ForwardingEntry> label_entries_;

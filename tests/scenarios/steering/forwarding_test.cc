@@ -255,6 +255,19 @@ TEST_F(Forwarding, HeadEndOnAnOldDiskPublishesNoPrefixUntilItHasCaughtUp) {
   get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
 }
 
+TEST_F(Forwarding, HeadEndThatCannotWriteItsDiskPublishesItsPrefixes) {
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/video", video);
+  run_for(1s);
+  restart_router("a");
+  get_network().set_disk_health("a", DiskHealth::kStalled);
+  run_for(5s);
+  EXPECT_FALSE(get_status("a").is_ready);
+  EXPECT_EQ(get_entries("a").at(0).prefixes, video.prefixes);
+  EXPECT_THAT(follow_labels("video"), Optional(ElementsAre("ab", "bd")));
+  get_network().set_disk_health("a", DiskHealth::kHealthy);
+}
+
 TEST_F(Forwarding, ReadingTheTableStoresNoLabelRange) {
   start_network(make_diamond());
   std::ignore = get_entries("b");
