@@ -102,6 +102,9 @@ void list_routes(const Call& call) {
 
 // The query's own slice may change the table after the snapshot, so the number is read first.
 void get_forwarding_table(const Call& call) {
+  if (call.request.access == Access::kAdmin) {
+    call.services.backend.start_label_quarantine();
+  }
   const std::uint64_t last_number = call.services.events.get_last_number();
   ForwardingView table = call.services.backend.get_forwarding_table();
   auto source = std::make_shared<ListSource>();

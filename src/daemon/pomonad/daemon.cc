@@ -293,11 +293,4 @@ void Daemon::answer_reload(const Reply& reply) {
   start_waiting_reload();
 }
 
-void Daemon::start_label_quarantine() {
-  host_.run_query([](Router& router) {
-    router.start_label_quarantine();
-    return Done{};
-  });
-}
-
 }  // namespace pomona

@@ -96,6 +96,13 @@ std::vector<RouteView> Daemon::get_routes() {
   return host_.run_query(std::mem_fn(&Router::get_routes));
 }
 
+void Daemon::start_label_quarantine() {
+  host_.run_query([](Router& router) {
+    router.start_label_quarantine();
+    return Done{};
+  });
+}
+
 ForwardingView Daemon::get_forwarding_table() {
   return host_.run_query(std::mem_fn(&Router::get_forwarding_table));
 }

@@ -151,6 +151,15 @@ TEST_F(Endpoints, ThePrefixesOfTheForwardingTableCountAsMemory) {
   EXPECT_GT(send_request({"GET", "/v1/forwarding"}).snapshot_bytes, (sizeof(std::string) + 16) * 64 * 10);
 }
 
+TEST_F(Endpoints, OnlyAnAdminsReadOfTheTableStartsTheLabelQuarantine) {
+  request = {.method = "GET", .target = "/v1/forwarding"};
+  request.access = Access::kReadOnly;
+  dispatch_request(services, request, [](const HttpResponse& /*response*/) {});
+  EXPECT_FALSE(backend.has_label_quarantine);
+  send_request({"GET", "/v1/forwarding"});
+  EXPECT_TRUE(backend.has_label_quarantine);
+}
+
 TEST_F(Endpoints, TheTunnelListJoinsItsPages) {
   for (const std::size_t count : {std::size_t{0}, kTunnelsPerPage, 3 * kTunnelsPerPage + 1}) {
     set_tunnel_count(count);
