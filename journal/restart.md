@@ -18,8 +18,8 @@ Only the handover was built. The table is reasoning, not measurement.
 
 **The same process executes the new program.** Envoy and HAProxy start a second process. Under systemd that needs `MAINPID=` and a wider `NotifyAccess=`, and it has known races with `ExecReload=`.
 In a container the main process cannot be replaced at all, and the lab finds its routers by a lock that belongs to the process. After `execve`, none of them sees a change. The price is that the old
-program cannot stay as a fallback. Two things replace it: a rehearsal in a child, and a descriptor of the old program, which the new one executes if its start returns an error. A crash that the
-rehearsal does not show is a router failure. The tests use a mock of systemd's notification socket; no real systemd has run a restart.
+program cannot stay as a fallback. Two things replace it: a rehearsal in a child, and a descriptor of the old program, which the new one executes if its start returns an error. It also does so on a fatal
+signal before its first slice. The tests use a mock of systemd's notification socket; no real systemd has run a restart.
 
 ## Which state passes
 
@@ -90,3 +90,54 @@ The handover grows with the state. At `-O1` on 2 cores, a head-end with 30,000 t
 the hops 0.2 s and the tunnels 0.45 s, and two of three restarts still made tunnels `unconfirmed`. Untried: sending the first restart datagrams before the import of the tunnels.
 
 A loss of signal ends a retained adjacency at once. A silent failure waits for the timeout of 2 s: giving up after one hold time would bring back [the failure on lossy links](bugs/restart_on_lossy_link_ends_adjacency.md).
+
+## A restart changes nothing
+
+Testers of 0.3.0 found 26 ways in which a restart changed something. They had three causes: slow work inside the silence, a file that bypassed the reload, and state that the handover lacked.
+
+### Slow work before the silence
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How to know the silence | A model from the number of hops. A timed rehearsal on the loop. A timed rehearsal in a fork | The fork. A model misses prefixes, slow disks and busy machines, and an export on the loop had already expired leases. The fork costs the router a few milliseconds |
+| How to verify the database | On the storage thread. In the rehearsal, on a copy | The copy. It is the code and the time of the real start, it blocks no write, and it protects the upgrade from 0.3.0 too. It needs disk space, so a full disk is refused |
+| Running queries | Cancel them. Wait for them. Let `execve` end their threads | The last, which covers every kind of job |
+| The last outages | A pass without syncs after the export. A pass before it | Before it. The other still synced after a checkpoint |
+
+At `-O1` on four shared cores, one run each, with protected tunnels. The silence is the longest answer to a ping. No row had an outage.
+
+| Tunnels | Head-end, s | Transit router, s |
+| --- | --- | --- |
+| 5,000 | 0.08 | 0.02 |
+| 20,000 | 0.44 | 0.10 |
+| 8,000, each with 64 prefixes and 1.3 KB of text | 0.48 | 0.14 |
+| 16,000 of those | 1.02 | 0.22 |
+| 18,000 of those | Refused: 1.5 s expected | 0.24 |
+
+Not built: sending evidence before the import of the tunnels, which would let the last row restart too.
+
+### One path for the file
+
+The reload could run in the old program before the handover, or in the new one after it. Only the second lets a new program apply a file that the old one cannot read, and leaves the old
+configuration in force if the restart fails. Its refusal would come too late for a 409, so the rehearsal calls the same checks first.
+
+### The request log
+
+A restarted owner used to catch up like any other start. A flag that only lowered its read quorum would still have needed the replicas and a write, and so failed on a full disk.
+It now resumes as a ready owner, which already repeats both rounds with its own state. That is safe because every entry is committed and synced at the handover, and the stored header must equal the exported one.
+
+### The differential test
+
+`RestartDifferential` runs 24 random steps twice, once with a restart after each. `HandoverFields` requires that each field of the schema is exported at least once, and that an export directly after the import is equal.
+
+| Left out on purpose | Seeds of 200 that failed |
+| --- | --- |
+| Restorations of down tunnels | 170 |
+| The pin of a standby path | 14 |
+| Loads before the first record | 4 |
+| A link's damping | 1, before the steps included a flapping link |
+
+The third row was a real bug in the first version of this work, which the test found: the first record had no load, and every head-end took that for a relieved link. The rare rows are why the second test exists.
+
+Wrong guesses: an exact comparison failed 50 of 200 seeds, mostly because a repeated search refreshes the details of a reason. Without those, 3 of 200 differed even between two runs without restarts, by races between moves.
+So an outcome that differs must be one that some run without restarts has, with other latencies and a later action. Five of 1,000 still failed, because a restart shifts the retry timers for 2 s, and the next step now waits for that. Then 800 of 800 passed.

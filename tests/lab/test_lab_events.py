@@ -134,3 +134,10 @@ def test_feed_clears_its_loads_when_it_is_interrupted(ring):
 def test_feed_keeps_its_last_sample_on_request(ring):
     ring.run("lab", "feed", "hot-spot", "--center", "r0", "--directions", 4, "--duration", 0, "--keep")
     assert sorted(list_loads(ring)) == [0] * 4 + [8000] * 4
+
+
+def test_loads_that_a_feed_has_cleared_stay_cleared(ring):
+    for options in (["--keep"], []):
+        ring.run("lab", "feed", "hot-spot", "--center", "r0", "--directions", 4, "--duration", 0, *options)
+    ring.run("router", "restart", "r0")
+    assert [link["load_mbps"] for link in ring.fetch("r0", "links")["links"]] == [0, 0]

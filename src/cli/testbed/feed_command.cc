@@ -92,21 +92,17 @@ ExitStatus run_feed(const Application& application, const FeedOptions& options) 
   } while (elapsed < duration && !is_interrupted());
   sender.wait_for_replies();
 
-  if (options.keeps_loads) {
-    // An action also reaches a dead or paused router, through its configuration.
-    for (const SetLoadAction& load : loads) {
-      testbed.apply_action(load, [&, router = load.from](const auto& result) {
-        if (!result) {
-          sender.add_failed_router(router);
-        }
-      });
-    }
-    testbed.finish_actions();
-  } else {
-    std::ranges::for_each(loads, [](SetLoadAction& load) { load.load_mbps = 0; });
-    sender.send_loads(loads, std::nullopt);
-    sender.wait_for_replies();
+  // An action also changes the router's configuration. So it reaches a dead or paused router, and replaces
+  // the load that an earlier feed has kept there.
+  for (SetLoadAction& load : loads) {
+    load.load_mbps = options.keeps_loads ? load.load_mbps : 0;
+    testbed.apply_action(load, [&, router = load.from](const auto& result) {
+      if (!result) {
+        sender.add_failed_router(router);
+      }
+    });
   }
+  testbed.finish_actions();
   if (!sender.get_failed_routers().empty()) {
     throw CliError(ExitStatus::kFailed, fmt::format("these routers missed a sample: {}",
                                                     fmt::join(sender.get_failed_routers(), ", ")));
