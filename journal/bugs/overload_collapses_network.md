@@ -1,5 +1,5 @@
 # overload_collapses_network
-Status: open. On 4 cores of a busy machine no run loses an adjacency, but working tunnels can read `unconfirmed` in a burst. [few-cores.md](../few-cores.md) has the last runs. The text below describes earlier ones.
+Status: open in part. The [liveness thread](../liveness-thread.md) ends the false `unconfirmed` with 150 routers on a core. Answers can still be late there, and restorations slow. The runs with 600 routers and more were not repeated, so these remain unconfirmed: machine_loss_breaks_promises, long_paths_collapse_during_initial_load, large_networks_violate_without_machine_loss, fault_check_overloads_16_cores, unfitting_protected_tunnels_overload_network, tunnel_up_after_deadline_in_double_site_failure, missed_switchovers_under_overload and long_repair_reads_unconfirmed. The text below describes earlier runs.
 - **Found by:** a tester, a model.
 - **Symptom:** Of three runs of `pomona-600` on 4 cores, two lost adjacencies without a fault and ended with different databases. It begins in the initial load, with working tunnels that read `unconfirmed`.
 - **Cause:** Five things fed the overload.

@@ -1,10 +1,23 @@
 #include "core/paths/edge_filter.h"
 
+#include <bitset>
+
 namespace pomona {
 namespace {
 
+// A search charges the same effort for each edge, so long lists are not compared pairwise. An ID is a hash.
 bool intersects(std::span<const GroupId> first, std::span<const GroupId> second) {
-  return std::ranges::find_first_of(first, second) != first.end();
+  constexpr std::size_t kMaxPairCount = 64;
+  if (first.size() * second.size() <= kMaxPairCount) {
+    return std::ranges::find_first_of(first, second) != first.end();
+  }
+  std::bitset<4096> filter;
+  for (const GroupId group : second) {
+    filter[to_integer(group) % filter.size()] = true;
+  }
+  return std::ranges::any_of(first, [&](GroupId group) {
+    return filter[to_integer(group) % filter.size()] && std::ranges::find(second, group) != second.end();
+  });
 }
 
 }  // namespace

@@ -101,11 +101,21 @@ void EvidenceTable::unbind_hop(Label label, LinkId out_link, Label out_label) {
 }
 
 void EvidenceTable::stop_listing(Label label, LinkId in_link) {
-  const std::uint32_t index = entries_.contains(label) ? entries_[label].list_index : kNotListed;
+  std::uint32_t index = entries_.contains(label) ? entries_[label].list_index : kNotListed;
   if (index != kNotListed) {
-    std::vector<Label>& labels = in_link == kNoLink ? watched_labels_ : links_.at(in_link).labels;
-    entries_[labels.back()].list_index = index;
-    labels[index] = labels.back();
+    LinkEntries* link = in_link == kNoLink ? nullptr : &links_.at(in_link);
+    std::vector<Label>& labels = link == nullptr ? watched_labels_ : link->labels;
+    const auto fill_gap = [&](std::size_t source_index) {
+      labels[index] = labels[source_index];
+      entries_[labels[index]].list_index = std::exchange(index, static_cast<std::uint32_t>(source_index));
+    };
+    // The last label awaits its turn in this pass, so it must not move behind the cursor.
+    if (link != nullptr && index < link->next_list_index && link->next_list_index < labels.size()) {
+      fill_gap(--link->next_list_index);
+    }
+    if (index + 1 < labels.size()) {
+      fill_gap(labels.size() - 1);
+    }
     labels.pop_back();
     --listed_count_;
     entries_[label].list_index = kNotListed;
@@ -188,8 +198,8 @@ std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t 
   link.unlisted_count -= std::min(link.unlisted_count, ages.size());
   link.is_list_urgent = false;
   for (std::uint32_t& age : ages) {
-    link.next_list_index = link.next_list_index + 1 < link.labels.size() ? link.next_list_index + 1 : 0;
-    const Label label = link.labels[link.next_list_index];
+    link.next_list_index = link.next_list_index < link.labels.size() ? link.next_list_index : 0;
+    const Label label = link.labels[link.next_list_index++];
     link.is_list_urgent |= get_due_time(entries_[label]) < now + kDatagramFallbackTime;
     age = label << kAgeBitCount | take_age_ms(entries_[label], link, now);
   }

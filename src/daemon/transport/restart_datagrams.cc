@@ -16,11 +16,17 @@ RestartPath RestartDatagrams::export_path(LinkId link, const Connection& connect
 }
 
 void RestartDatagrams::set_path(LinkId link, const RestartPath& path) {
+  if (const auto entry = links_.find(link);
+      entry != links_.end() && entry->second.sending_key == path.sending_secrets.key) {
+    entry->second.route = path.route;
+    return;
+  }
   const auto make_source = [](const DatagramSecrets& secrets) {
     return [secrets](std::uint64_t /*epoch*/) { return secrets; };
   };
-  links_.insert_or_assign(link, Link{path.route, DatagramSealer(make_source(path.sending_secrets)),
-                                     DatagramOpener(make_source(path.receiving_secrets))});
+  links_.insert_or_assign(
+      link, Link{path.route, path.sending_secrets.key, DatagramSealer(make_source(path.sending_secrets)),
+                 DatagramOpener(make_source(path.receiving_secrets))});
 }
 
 void RestartDatagrams::queue_datagram(LinkId link, std::string payload, const DatagramEmulation& emulation,

@@ -28,7 +28,7 @@ class RestartDatagrams {
 
   // Requires that `connection` is the established one of `link`.
   [[nodiscard]] RestartPath export_path(LinkId link, const Connection& connection) const;
-  // Requires that no datagram has been sent with the secrets of `path`, since its nonces start again.
+  // A path with the secrets of the current one keeps its sequence numbers, so no nonce repeats.
   void set_path(LinkId link, const RestartPath& path);
   [[nodiscard]] bool has_path(LinkId link) const { return links_.contains(link); }
 
@@ -47,6 +47,7 @@ class RestartDatagrams {
  private:
   struct Link {
     DatagramRoute route;
+    decltype(DatagramSecrets::key) sending_key;
     DatagramSealer sealer;
     DatagramOpener opener;
   };

@@ -68,6 +68,15 @@ TEST_F(AdjacencyTest, LeaseCountsFromSendTimeRatherThanReadTime) {
   EXPECT_EQ(near_end.get_expiry(), send_time - 5ms + 800ms);
 }
 
+TEST_F(AdjacencyTest, LeaseCreditsTheRoundTripOfAFrameThatFindsTheRouterRunning) {
+  exchange_frames();
+  wire::Frame frame = take_frame(far_end);
+  now += 300ms;
+  take_frame(near_end);
+  ASSERT_TRUE(near_end.handle_frame(frame, now));
+  EXPECT_EQ(near_end.get_expiry(), now + 800ms);
+}
+
 TEST_F(AdjacencyTest, EveryTickSendsAKeepalive) {
   while (near_end.needs_frame(now) || far_end.needs_frame(now)) {  // The handshake, and the window's probes.
     exchange_frames();

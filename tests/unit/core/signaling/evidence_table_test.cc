@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <array>
+#include <set>
 
 namespace pomona {
 namespace {
@@ -45,6 +46,23 @@ TEST_F(EvidenceTableTest, PartialListContinuesOnceAnAgeReachesItsLimit) {
   ASSERT_EQ(table.list_ages(kInLink, 99, kStart).size(), 99);
   EXPECT_TRUE(table.is_pacing_list(kInLink, kStart + 249ms));
   EXPECT_THAT(table.take_due_links(kStart + 250ms), ElementsAre(kInLink));
+}
+
+TEST_F(EvidenceTableTest, RemovalsMakeNoLabelMissItsTurn) {
+  for (Label label = 100; label < 110; ++label) {
+    table.confirm_tail_end(label, {250ms, 60ms});
+    table.start_listing(label, kInLink, kStart);
+  }
+  std::set<Label> listed_labels;
+  for (const std::uint32_t age : table.list_ages(kInLink, 5, kStart)) {
+    listed_labels.insert(age >> kAgeBitCount);
+  }
+  table.stop_listing(101, kInLink);
+  table.stop_listing(102, kInLink);
+  for (const std::uint32_t age : table.list_ages(kInLink, 5, kStart)) {
+    listed_labels.insert(age >> kAgeBitCount);
+  }
+  EXPECT_EQ(listed_labels.size(), 10);
 }
 
 TEST_F(EvidenceTableTest, EvidenceCountsFromTheEchoAndNotFromTheArrival) {
@@ -142,7 +160,7 @@ TEST_F(EvidenceTableTest, PartialListsTakeTurnsAndASlowPassIsReportedOnce) {
     ages.push_back(table.list_ages(kInLink, 1, kStart + elapsed).at(0) >> 12U);
     reports.push_back(table.take_overdue_list(kInLink, kStart + elapsed));
   }
-  EXPECT_THAT(ages, ElementsAre(21, 22, 23, 20, 21, 22, 23));
+  EXPECT_THAT(ages, ElementsAre(20, 21, 22, 23, 20, 21, 22));
   EXPECT_THAT(reports, ElementsAre(false, false, true, false, false, false, false));
   EXPECT_EQ(table.get_overdue_list_count(), 2);
 }
