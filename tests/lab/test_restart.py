@@ -331,7 +331,7 @@ def test_the_service_manager_sees_one_process_that_runs_the_new_program(installe
     new_program = shutil.copy(POMONAD, installed.program.with_name("new-pomonad"))
     installed.program.unlink()
     installed.program.symlink_to(new_program)
-    wait_until(lambda: installed.call("GET", "/v1/outages")[0] == 200)  # The outage file is open from then on.
+    wait_until(lambda: installed.call("GET", "/v1/outages")[0] == 200)  # It opens the outage file.
     descriptor_count = len(os.listdir(f"/proc/{installed.process.pid}/fd"))
     for _ in range(3):
         installed.restart(expected_status=0)

@@ -59,12 +59,7 @@ class RouterRestart {
     }
     if (old_status_ && !old_status_->counters.contains("restarts_given_up") &&
         quick_probe_count_ < kQuickProbeCount) {
-      awaited_ = "a report is running there, which its restart would wait for";
-      send_call(router_, make_changes_call({.limit = 1}),
-                [this, deadline = RestartClock::now() + kMaxProbeTime](const ApiResult<ChangeList>& changes) {
-                  quick_probe_count_ = changes && RestartClock::now() < deadline ? quick_probe_count_ + 1 : 0;
-                  awaited_ = changes ? awaited_ : changes.error().message;
-                });
+      probe_queries();
     } else if (old_status_ && !is_requested_) {
       send_call(router_, make_command_call(RestartRouter{}), [this](const Reply& reply) {
         // Without an answer, the status shows whether the restart has begun.
@@ -105,6 +100,15 @@ class RouterRestart {
       has_open_call_ = false;
       handle_result(result);
     });
+  }
+
+  void probe_queries() {
+    awaited_ = "a report is running there, which its restart would wait for";
+    send_call(router_, make_changes_call({.limit = 1}),
+              [this, deadline = RestartClock::now() + kMaxProbeTime](const ApiResult<ChangeList>& changes) {
+                quick_probe_count_ = changes && RestartClock::now() < deadline ? quick_probe_count_ + 1 : 0;
+                awaited_ = changes ? awaited_ : changes.error().message;
+              });
   }
 
   void handle_status(const StatusView& status) {

@@ -7,12 +7,14 @@ namespace pomona {
 tl::expected<FileDescriptor, std::string> Dialer::dial(TimePoint now) {
   if (untried_addresses_.empty()) {
     failed_pass_count_ += std::exchange(has_open_pass_, false) ? 1 : 0;
-    if (auto result = refill_addresses(); !result) {
+    if (auto result = refill_addresses(); !result && !last_address_) {
       skip_attempt(now);
       return tl::unexpected(std::move(result.error()));
     }
   }
-  if (untried_addresses_.empty()) {
+  if (untried_addresses_.empty() && last_address_) {
+    untried_addresses_ = {*last_address_};
+  } else if (untried_addresses_.empty()) {
     next_attempt_time_ = now + kMinRetryInterval;
     return FileDescriptor();
   }
@@ -30,6 +32,7 @@ void Dialer::skip_attempt(TimePoint now) {
 
 void Dialer::handle_established(TimePoint now) {
   untried_addresses_.clear();
+  last_address_.reset();
   has_open_pass_ = false;
   next_attempt_time_ = now + kMaxRetryInterval;
   retry_interval_ = kMinRetryInterval;

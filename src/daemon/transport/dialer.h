@@ -25,8 +25,11 @@ class Dialer {
   // The full interval applies after this connection, so a peer that closes each one causes no busy loop.
   void handle_established(TimePoint now);
   void retry_immediately();
-  // The next attempt goes to `address`, and later ones to the endpoint again.
-  void set_next_address(const SocketAddress& address) { untried_addresses_ = {address}; }
+  // The next attempt goes to `address`, and so do later ones while the endpoint's name is not resolved.
+  void set_next_address(const SocketAddress& address) {
+    untried_addresses_ = {address};
+    last_address_ = address;
+  }
 
   [[nodiscard]] TimePoint get_next_attempt_time() const { return next_attempt_time_; }
   // The passes over all addresses that failed before the present attempt.
@@ -41,6 +44,7 @@ class Dialer {
 
   Endpoint endpoint_;
   std::vector<SocketAddress> untried_addresses_;
+  std::optional<SocketAddress> last_address_;  // From set_next_address until a connection is established.
   bool has_open_pass_ = false;  // An address has been tried since the last resolution, without success.
   std::size_t failed_pass_count_ = 0;
   std::future<Resolution> resolution_;

@@ -13,12 +13,12 @@ namespace {
 
 namespace protobuf = google::protobuf;
 
-const std::set<std::string> kUnexportedFields{
+constexpr std::array kUnexportedFields{
     "Handover.sample_size",  // Only release 0.3.0 exports it.
 };
 
 // The next process does not export these again at once.
-const std::set<std::string> kConsumedFields{
+constexpr std::array kConsumedFields{
     "Handover.own_copy",                 // Restart.StaysReadyWithoutItsReplicas covers it.
     "HandoverLink.lacks_datagrams",      // Only a rehearsal reads it.
     "HandoverSwitch.report_timeout_us",  // The start has taken some of it.
@@ -96,7 +96,7 @@ class HandoverFields : public Scenario {
   [[nodiscard]] std::vector<std::string> list_unset_fields() const {
     std::vector<std::string> names;
     for (const auto& [name, field] : schema_fields_) {
-      if (!set_fields_.contains(name) && !kUnexportedFields.contains(name)) {
+      if (!set_fields_.contains(name) && std::ranges::count(kUnexportedFields, name) == 0) {
         names.push_back(name);
       }
     }
@@ -121,7 +121,7 @@ class HandoverFields : public Scenario {
       differencer.set_report_ignores(false);
       differencer.TreatAsSet(schema_fields_.at("Handover.records"));
       differencer.TreatAsSet(schema_fields_.at("Handover.hops"));
-      for (const std::string& name : kConsumedFields) {
+      for (const char* name : kConsumedFields) {
         differencer.IgnoreField(schema_fields_.at(name));
       }
       differencer.Compare(*handover, *parse_handover(reexported));
