@@ -8,8 +8,8 @@ LivenessSession& LivenessChannel::open_session(TimePoint now, Duration keepalive
                                                Duration hold_time) {
   std::erase_if(closed_sessions_, [](const auto& session) { return session->is_released.load(); });
   open_ids_.push_back(LivenessSessionId{++last_session_number_});
-  open_sessions_.push_back(std::unique_ptr<LivenessSession>(
-      new LivenessSession{open_ids_.back(), now, keepalive_interval, hold_time}));
+  open_sessions_.push_back(
+      std::make_unique<LivenessSession>(open_ids_.back(), now, keepalive_interval, hold_time));
   commands_.push_value(liveness_command::OpenSession{open_sessions_.back().get()});
   request_pass(now);
   return *open_sessions_.back();

@@ -233,13 +233,10 @@ std::shared_ptr<LivenessPath> DatagramLinks::open_liveness_path(LinkId link, Liv
   };
   DatagramTarget target = entry->target;
   target.socket = entry->socket->liveness_descriptor.get();
-  entry->liveness_path.reset(
-      new LivenessPath{.session = session,
-                       .is_dialed = entry->is_dialed,
-                       .is_local = entry->connection->is_local(),
-                       .target = target,
-                       .sealer = DatagramSealer(make_source(!entry->is_dialed), kFirstLivenessSequence),
-                       .opener = DatagramOpener(make_source(entry->is_dialed), kFirstLivenessSequence)});
+  entry->liveness_path =
+      std::make_shared<LivenessPath>(session, entry->is_dialed, entry->connection->is_local(), target,
+                                     DatagramSealer(make_source(!entry->is_dialed), kFirstLivenessSequence),
+                                     DatagramOpener(make_source(entry->is_dialed), kFirstLivenessSequence));
   return entry->liveness_path;
 }
 

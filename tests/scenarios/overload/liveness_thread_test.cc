@@ -9,7 +9,8 @@ class LivenessThreadTest : public Scenario {
  protected:
   void start_chain(int link_count, const RouterSettings& settings = {}) {
     std::vector<ScenarioLink> links;
-    for (char router = 'a'; router < 'a' + link_count; ++router) {
+    for (int index = 0; index < link_count; ++index) {
+      const auto router = static_cast<char>('a' + index);
       links.push_back({{router, static_cast<char>(router + 1)}});
     }
     start_network(links, settings);
