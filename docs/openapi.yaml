@@ -1008,7 +1008,9 @@ components:
               cause: {type: string, examples: [link_failure, head_end_down, preemption, unconfirmed, request]}
               links: {type: array, items: {type: string}, description: The links of the path that failed.}
               srlgs: {type: array, items: {type: string}}
+              routers: {type: array, items: {type: string}, description: The routers of the path that failed.}
               message: {type: string}
+              ends_with_deletion: {type: boolean, description: The tunnel was deleted while it was down.}
         next_cursor: {type: string, description: Empty on the last page.}
         unknown_periods:
           type: array
@@ -1020,6 +1022,17 @@ components:
               start_unix_us: {type: integer, format: int64}
               end_unix_us: {type: integer, format: int64}
         has_tunnel: {type: boolean, description: "Whether any tunnel, past or present, has the name and the customer."}
+        former_neighbors: {$ref: "#/components/schemas/FormerNeighbors"}
+
+    FormerNeighbors:
+      type: array
+      description: The routers whose last link to this one was removed after `from_unix_us`. A retired one has taken its records along.
+      items:
+        type: object
+        required: [router, removal_time_unix_us]
+        properties:
+          router: {type: string}
+          removal_time_unix_us: {type: integer, format: int64}
 
     AvailabilityReport:
       type: object
@@ -1041,6 +1054,9 @@ components:
               longest_outage_us: {type: integer, format: int64}
               deleted: {type: boolean}
         complete_since_unix_us: {type: integer, format: int64, description: A tunnel that was deleted earlier has left no record.}
+        former_neighbors: {$ref: "#/components/schemas/FormerNeighbors"}
+        unlisted_service_ms: {type: integer, format: int64, description: "With `link` or `srlg`, the sum for the tunnels without such an outage."}
+        unlisted_unknown_ms: {type: integer, format: int64}
 
     ChangeList:
       type: object

@@ -95,14 +95,17 @@ groups:
         annotations:
           summary: "Loads of {{ $labels.instance }} have expired and count as 0"
 
-      # The repair of a router's own copy precedes its first scrape, so the counter starts above 0. After a restart, an
-      # unchanged value is a new repair. last_over_time bridges failed scrapes.
+      # A corrupt file is replaced before the first scrape, so the counter can start above 0.
       - alert: PomonaOutagesNotRecorded
-        expr: increase(pomona_outage_write_failures_total[15m]) > 0
+        expr: >
+          increase(pomona_outage_write_failures_total[15m]) > 0
+          or (pomona_outage_write_failures_total > 0 and time() - pomona_start_timestamp_seconds < 900)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} could not write its outage file"
 
+      # The repair of a router's own copy precedes its first scrape, so the counter starts above 0. After a restart, an
+      # unchanged value is a new repair. last_over_time bridges failed scrapes.
       - alert: PomonaLogCopyRepaired
         expr: >
           pomona_log_repaired_copies_total > 0

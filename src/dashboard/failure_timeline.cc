@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kTimelineLength = std::chrono::days(1);
 constexpr Duration kMinTimelineAge = std::chrono::seconds(2);
+// About ten times what a round costs. Its duration would also count the wait for a silent router.
+constexpr Duration kTimelineAgePerRouter = std::chrono::milliseconds(10);
+constexpr Duration kTimelineAgePerOutage = std::chrono::microseconds(50);
 constexpr std::size_t kTimelineFanOut = 32;
 constexpr std::size_t kMaxTimelineOutageCount = 1'000'000;  // Of all head-ends, in equal shares.
 constexpr std::size_t kMaxTimelineFailureCount = 1000;
@@ -20,8 +23,10 @@ struct FailureTimeline::Round {
   explicit Round(std::shared_ptr<State> shared_state) : state(std::move(shared_state)) {}
 
   void publish_document() {
-    Json::array_t failures = summarize_failures(outages);
-    outages = std::vector<OutageView>();  // The client may keep a handler, and so this round, after its call.
+    const Duration max_age = (kTimelineAgePerRouter * static_cast<Duration::rep>(next_router_index)) +
+                             (kTimelineAgePerOutage * std::ssize(outages));
+    // The client may keep a handler, and so this round, after its call.
+    Json::array_t failures = summarize_failures(std::exchange(outages, {}));
     const std::size_t omitted_count = failures.size() - std::min(failures.size(), kMaxTimelineFailureCount);
     failures.erase(failures.begin(), failures.begin() + static_cast<std::ptrdiff_t>(omitted_count));
     state->document = format_json({{"from_unix_us", (time - kTimelineLength).time_since_epoch().count()},
@@ -31,15 +36,13 @@ struct FailureTimeline::Round {
                                    {"unanswered", unanswered},
                                    {"truncated", truncated},
                                    {"unrecorded", unrecorded}});
-    const auto now = std::chrono::steady_clock::now();
-    state->expiry = now + std::max<std::chrono::steady_clock::duration>(kMinTimelineAge, 9 * (now - start));
+    state->expiry = std::chrono::steady_clock::now() + std::max(kMinTimelineAge, max_age);
     for (const DocumentHandler& handle_document : std::exchange(state->handlers, {})) {
       handle_document(state->document);
     }
   }
 
   std::shared_ptr<State> state;
-  std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
   UnixTime time = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   std::size_t next_router_index = 0;
   std::size_t active_chain_count = kTimelineFanOut;  // Each chain of calls asks one router after another.

@@ -1,5 +1,5 @@
 // Collects the last day's outages of all head-ends, and summarizes them by failure. It asks only when a
-// browser does, and spends at most a tenth of the time on it however many ask.
+// browser does, and spends about a tenth of the time on it however many ask.
 #pragma once
 
 #include "client/api_client.h"

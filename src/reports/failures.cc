@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
-#include <set>
+#include <span>
+#include <utility>
 
 #include "core/model/evidence_limits.h"
 
@@ -12,95 +13,158 @@ namespace {
 
 // The routers of one failure bound its time by their last keepalives, which are this far apart.
 constexpr Duration kMaxStartGap = std::chrono::milliseconds(300);
+// A head-end dates its own failure by its last heartbeat, and so by up to this much earlier than the others.
+constexpr Duration kMaxHeadEndLead = std::chrono::seconds(5);
 constexpr std::size_t kMaxCurvePointCount = 64;
 
-using OutageGroup = std::vector<const OutageView*>;
-
-bool is_same_failure(const OutageGroup& group, const OutageView& outage) {
-  return outage.start - group.back()->start <= kMaxStartGap &&
-         outage.start - group.front()->start <= kFailureReportDeadline;
+// Expired evidence is usually the first notice of a failed link.
+std::string_view get_failure_cause(const OutageView& outage) {
+  return outage.cause == "unconfirmed" ? std::string_view("link_failure") : outage.cause;
 }
 
-Json encode_end(const OutageView& outage, UnixTime origin) {
-  return outage.end ? Json((*outage.end - origin).count()) : Json();
+bool contains_any(const std::set<std::string>& names, const std::vector<std::string>& candidates) {
+  return std::ranges::any_of(candidates, [&](const std::string& name) { return names.contains(name); });
 }
 
-// `group` is ordered by the ends.
-Json compute_curve(const OutageGroup& group, UnixTime start, Mbps down_mbps) {
-  const auto ended_count = static_cast<std::size_t>(
-      std::ranges::count_if(group, [](const OutageView* outage) { return outage->end.has_value(); }));
+// The outages of one tunnel in one failure.
+struct TunnelDowntime {
+  enum class Outcome : std::uint8_t { kRestored, kDown, kDeleted };
+
+  Outcome outcome = Outcome::kRestored;
+  Duration duration{};
+  Mbps bandwidth_mbps = 0;
+
+  auto operator<=>(const TunnelDowntime&) const = default;
+};
+
+// `restored` is ordered by the durations.
+Json compute_curve(std::span<const TunnelDowntime> restored, std::size_t tunnel_count, Mbps down_mbps) {
   Json curve =
-      Json::array({{{"elapsed_us", 0}, {"down_tunnel_count", group.size()}, {"down_mbps", down_mbps}}});
-  for (std::size_t count = 1; count <= ended_count; ++count) {
-    down_mbps -= group[count - 1]->bandwidth_mbps;
-    if (count * kMaxCurvePointCount / ended_count != (count - 1) * kMaxCurvePointCount / ended_count) {
-      curve.push_back({{"elapsed_us", encode_end(*group[count - 1], start)},
-                       {"down_tunnel_count", group.size() - count},
+      Json::array({{{"elapsed_us", 0}, {"down_tunnel_count", tunnel_count}, {"down_mbps", down_mbps}}});
+  for (std::size_t count = 1; count <= restored.size(); ++count) {
+    down_mbps -= restored[count - 1].bandwidth_mbps;
+    if (count * kMaxCurvePointCount / restored.size() !=
+        (count - 1) * kMaxCurvePointCount / restored.size()) {
+      curve.push_back({{"elapsed_us", restored[count - 1].duration.count()},
+                       {"down_tunnel_count", tunnel_count - count},
                        {"down_mbps", down_mbps}});
     }
   }
   return curve;
 }
 
-Json summarize_failure(OutageGroup& group) {
-  const OutageView& first = *group.front();
-  std::set<std::string> links;
-  std::set<std::string> srlgs;
-  std::set<std::string> head_ends;
-  Mbps bandwidth_mbps = 0;
-  for (const OutageView* outage : group) {
-    if (links.empty()) {
-      srlgs.insert(outage->srlgs.begin(), outage->srlgs.end());
-    } else if (!outage->links.empty()) {
-      std::erase_if(srlgs,
-                    [&](const std::string& srlg) { return std::ranges::count(outage->srlgs, srlg) == 0; });
-    }
-    links.insert(outage->links.begin(), outage->links.end());
-    head_ends.insert(outage->head_end);
-    bandwidth_mbps += outage->bandwidth_mbps;
-  }
-  std::ranges::sort(group, {},
-                    [](const OutageView* outage) { return outage->end.value_or(UnixTime::max()); });
-  const auto encode_percentile = [&](std::size_t percent) {
-    return encode_end(*group[((group.size() * percent) + 99) / 100 - 1], first.start);
-  };
-  Json curve = compute_curve(group, first.start, bandwidth_mbps);
-  return {{"start_unix_us", first.start.time_since_epoch().count()},
-          {"end_unix_us", encode_end(*group.back(), UnixTime())},
-          {"cause", links.empty() ? first.cause : "link_failure"},
-          {"links", links},
-          {"srlgs", srlgs},
-          {"head_ends", head_ends},
-          {"tunnel_count", group.size()},
-          {"bandwidth_mbps", bandwidth_mbps},
-          {"down_tunnel_count", curve.back()["down_tunnel_count"]},
-          {"median_us", encode_percentile(50)},
-          {"p99_us", encode_percentile(99)},
-          {"curve", std::move(curve)}};
-}
-
 }  // namespace
 
-Json summarize_failures(std::span<const OutageView> outages) {
-  OutageGroup sorted;
-  std::ranges::transform(outages, std::back_inserter(sorted),
-                         [](const OutageView& outage) { return &outage; });
-  std::ranges::stable_sort(sorted, {}, &OutageView::start);
-  std::vector<OutageGroup> groups;
-  std::map<std::string_view, std::size_t> last_groups;  // By cause.
-  for (const OutageView* outage : sorted) {
-    // Expired evidence is usually the first notice of a failed link.
-    const std::string_view cause =
-        outage->cause == "unconfirmed" ? std::string_view("link_failure") : outage->cause;
-    if (const auto last = last_groups.find(cause);
-        last == last_groups.end() || !is_same_failure(groups[last->second], *outage)) {
-      last_groups[cause] = groups.size();
-      groups.emplace_back();
-    }
-    groups[last_groups.at(cause)].push_back(outage);
+bool FailureSummarizer::Failure::is_joinable(const OutageView& outage) const {
+  return cause == get_failure_cause(outage) && outage.start - last_start <= kMaxStartGap &&
+         outage.start - start <= kFailureReportDeadline &&
+         (links.empty() || outage.links.empty() || shares_element(outage));
+}
+
+// Routers that fail together are one failure, such as that of a site.
+bool FailureSummarizer::Failure::shares_element(const OutageView& outage) const {
+  return contains_any(links, outage.links) ||
+         (routers.empty() ? contains_any(srlgs, outage.srlgs) : !outage.routers.empty());
+}
+
+void FailureSummarizer::Failure::add_outage(OutageView outage) {
+  if (links.empty()) {
+    srlgs.insert(outage.srlgs.begin(), outage.srlgs.end());
+  } else if (!outage.links.empty()) {
+    std::erase_if(srlgs,
+                  [&](const std::string& srlg) { return std::ranges::count(outage.srlgs, srlg) == 0; });
   }
+  links.insert(outage.links.begin(), outage.links.end());
+  routers.insert(outage.routers.begin(), outage.routers.end());
+  last_start = std::max(last_start, outage.start);
+  outages.push_back(std::move(outage));
+}
+
+Json FailureSummarizer::Failure::summarize_outages() const {
+  using Outcome = TunnelDowntime::Outcome;
+  std::map<std::pair<std::string_view, std::string_view>, TunnelDowntime> downtimes_by_tunnel;
+  std::set<std::string> head_ends;
+  UnixTime end = start;
+  for (const OutageView& outage : outages) {
+    TunnelDowntime& downtime = downtimes_by_tunnel[{outage.head_end, outage.name}];
+    downtime.outcome = std::max(downtime.outcome, !outage.end                 ? Outcome::kDown
+                                                  : outage.ends_with_deletion ? Outcome::kDeleted
+                                                                              : Outcome::kRestored);
+    downtime.duration += std::max(outage.end.value_or(start) - std::max(outage.start, start), Duration{});
+    downtime.bandwidth_mbps = std::max(downtime.bandwidth_mbps, outage.bandwidth_mbps);
+    end = std::max(end, outage.end.value_or(UnixTime::max()));
+    head_ends.insert(outage.head_end);
+  }
+  std::vector<TunnelDowntime> downtimes;
+  Mbps bandwidth_mbps = 0;
+  for (const auto& [tunnel, downtime] : downtimes_by_tunnel) {
+    downtimes.push_back(downtime);
+    bandwidth_mbps += downtime.bandwidth_mbps;
+  }
+  std::ranges::sort(downtimes);
+  const auto count_tunnels = [&](Outcome outcome) {
+    return static_cast<std::size_t>(std::ranges::count(downtimes, outcome, &TunnelDowntime::outcome));
+  };
+  const std::span restored(downtimes.data(), count_tunnels(Outcome::kRestored));
+  const std::size_t down_count = count_tunnels(Outcome::kDown);
+  const auto encode_percentile = [&](std::size_t percent) {
+    const std::size_t rank = (((restored.size() + down_count) * percent) + 99) / 100;
+    return rank == 0 || rank > restored.size() ? Json() : Json(restored[rank - 1].duration.count());
+  };
+  return {{"start_unix_us", start.time_since_epoch().count()},
+          {"end_unix_us", down_count > 0 ? Json() : Json(end.time_since_epoch().count())},
+          {"cause", links.empty() ? outages.front().cause : "link_failure"},
+          {"links", links},
+          {"srlgs", routers.empty() ? Json(srlgs) : Json::array()},
+          {"routers", routers},
+          {"head_ends", head_ends},
+          {"tunnel_count", downtimes.size()},
+          {"bandwidth_mbps", bandwidth_mbps},
+          {"down_tunnel_count", down_count},
+          {"deleted_tunnel_count", count_tunnels(Outcome::kDeleted)},
+          {"median_us", encode_percentile(50)},
+          {"p99_us", encode_percentile(99)},
+          {"curve", compute_curve(restored, downtimes.size(), bandwidth_mbps)}};
+}
+
+void FailureSummarizer::add_outage(OutageView outage) {
+  finish_failures_before(outage.start - kMaxHeadEndLead - (2 * kFailureReportDeadline));
+  auto failure = std::find_if(failures_.rbegin(), failures_.rend(),
+                              [&](const Failure& candidate) { return candidate.is_joinable(outage); });
+  if (failure == failures_.rend()) {
+    failures_.push_back({std::string(get_failure_cause(outage)), outage.start});
+    failure = failures_.rbegin();
+  }
+  failure->add_outage(std::move(outage));
+}
+
+void FailureSummarizer::finish_failures_before(UnixTime time) {
+  while (!failures_.empty() && failures_.front().start < time) {
+    Failure failure = std::move(failures_.front());
+    failures_.pop_front();
+    if (failure.cause == "head_end_down") {
+      // A dead router's own tunnels belong to the failure that the other head-ends have seen.
+      for (OutageView& outage : std::exchange(failure.outages, {})) {
+        const auto seen = std::ranges::find_if(failures_, [&](const Failure& other) {
+          return other.routers.contains(outage.head_end) && other.start - outage.start <= kMaxHeadEndLead;
+        });
+        (seen == failures_.end() ? failure : *seen).outages.push_back(std::move(outage));
+      }
+    }
+    if (!failure.outages.empty()) {
+      handle_failure_(failure.summarize_outages());
+    }
+  }
+}
+
+Json summarize_failures(std::vector<OutageView> outages) {
   Json failures = Json::array();
-  std::ranges::transform(groups, std::back_inserter(failures), summarize_failure);
+  FailureSummarizer summarizer([&](Json failure) { failures.push_back(std::move(failure)); });
+  std::ranges::stable_sort(outages, {}, &OutageView::start);
+  for (OutageView& outage : outages) {
+    summarizer.add_outage(std::move(outage));
+  }
+  summarizer.finish_failures();
   return failures;
 }
 

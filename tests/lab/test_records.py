@@ -3,12 +3,15 @@ import contextlib
 import csv
 import http.client
 import io
+import json
+import sqlite3
+import subprocess
 import time
 import tomllib
 
 import pytest
 
-from lab_harness import make_link, make_ring, make_topology, wait_until
+from lab_harness import BIN_DIRECTORY, make_link, make_ring, make_topology, wait_until
 
 FORMULA = "=1+1"
 
@@ -196,3 +199,43 @@ def test_a_drain_keeps_its_reason(lab):
         ("drain", "duct", FORMULA), ("undrain", "duct", "spliced")]
     assert "'" + FORMULA in lab.run("changes", "--csv").stdout
     assert lab.call_api("r0", "PUT", "/v1/drains/srlg/duct", {"reason": "x" * 1025})[0] == 400
+
+
+def test_a_year_is_not_a_month(lab):
+    assert "is not a month" in lab.run("availability", "--month", "2027", expected_status=2).stderr
+
+
+def test_the_total_for_a_link_covers_the_tunnels_that_it_spared(lab):
+    cut_duct(lab)
+    arguments = ("availability", "--since", "1h", "--until", read_time_us())
+    report = lab.run_json(*arguments, "--link", "r0_r1")
+    assert [row["name"] for row in report["tunnels"]] == ["video"]
+    assert report["total"]["service_us"] == pytest.approx(lab.run_json(*arguments)["total"]["service_us"], abs=1000)
+
+
+def test_a_long_list_of_outages_needs_little_memory(lab):
+    row_count = 150_000
+    list_outages(lab)
+    lab.run("lab", "kill", "r0")
+    with contextlib.closing(sqlite3.connect(lab.directory / lab.get_router("r0")["data_dir"] / "outages.db")) as file:
+        first_us = read_time_us() - 10**12
+        file.execute("UPDATE progress SET complete_since = ?", (first_us,))
+        file.executemany("INSERT INTO outages (name, start, end, cause) VALUES (x'74', ?1, ?1 + 5, x'78')",
+                         ((first_us + index * 10**6,) for index in range(1, row_count + 1)))
+        file.commit()
+    lab.run("lab", "start", "r0")
+    lab.wait_until_ready("r0")
+    command = ["prlimit", f"--data={200 << 20}", BIN_DIRECTORY / "pomona", "--lab", lab.directory, "outages", "r0/t"]
+    assert subprocess.check_output([*command, "--csv"]).count(b"\n") == row_count + 1
+    assert len(json.loads(subprocess.check_output([*command, "--json"]))["outages"]) == row_count
+
+
+def test_a_report_names_a_retired_router(lab, tmp_path):
+    lab.run("tunnel", "delete", "r3/idle")
+    list_outages(lab)
+    path = tmp_path / "smaller.json"
+    path.write_text(json.dumps(make_topology([link for link in make_ring()["links"] if "r3" not in link["name"]])))
+    lab.run("lab", "apply", path)
+    for command in (["outages"], ["availability", "--since", "1h"]):
+        assert "without the records of r3" in lab.run(*command).stderr
+    assert lab.run_json("outages", "--since", "now")["retired_routers"] == []

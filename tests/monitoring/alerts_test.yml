@@ -158,6 +158,20 @@ tests:
           - exp_labels: {severity: warning, instance: r1}
             exp_annotations: {summary: r1 could not write its outage file}
 
+  - name: an outage file that was replaced before the first scrape
+    interval: 1m
+    input_series:
+      - {series: 'pomona_outage_write_failures_total{instance="r1"}', values: 1x20}
+      - {series: 'pomona_start_timestamp_seconds{instance="r1"}', values: 0x20}
+    alert_rule_test:
+      - alertname: PomonaOutagesNotRecorded
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: r1 could not write its outage file}
+      - alertname: PomonaOutagesNotRecorded
+        eval_time: 20m
+
   - name: failed scrapes do not report an earlier repair again
     interval: 1m
     input_series:

@@ -16,6 +16,8 @@ foreach(source ${sources})
   target_sources(${group}_scenario_test PRIVATE ${source})
 endforeach()
 
+target_link_libraries(records_scenario_test PRIVATE outages test_support tunnels)
+
 set(handover_descriptors ${CMAKE_CURRENT_BINARY_DIR}/handover_descriptors.pb)
 set(handover_schema ${PROJECT_SOURCE_DIR}/src/core/wire/handover.proto)
 add_custom_command(

@@ -6,11 +6,18 @@
 namespace pomona {
 
 struct EmptyRecords : RecordBackend {
-  void query_outages(RecordQuery /*query*/, Handler<OutagePage> handle_result) override { handle_result({}); }
-  void query_availability(RecordQuery /*query*/, Handler<AvailabilityReport> handle_result) override {
+  void query_outages(RecordQuery /*query*/, RecordClient /*client*/,
+                     Handler<OutagePage> handle_result) override {
     handle_result({});
   }
-  void query_changes(RecordQuery /*query*/, Handler<ChangeList> handle_result) override { handle_result({}); }
+  void query_availability(RecordQuery /*query*/, RecordClient /*client*/,
+                          Handler<AvailabilityReport> handle_result) override {
+    handle_result({});
+  }
+  void query_changes(RecordQuery /*query*/, RecordClient /*client*/,
+                     Handler<ChangeList> handle_result) override {
+    handle_result({});
+  }
   std::vector<DrainView> describe_drains(const std::vector<Drain>& drains) override {
     std::vector<DrainView> views;
     std::ranges::transform(drains, std::back_inserter(views),

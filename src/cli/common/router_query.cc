@@ -106,12 +106,17 @@ Reply submit_command(Application& application, const std::string& router, const 
   return application.get_client().call_router(router, make_command_call(command));
 }
 
-ExitStatus print_answers(const Application& application, Json document, const RouterErrors& unanswered,
-                         const std::function<void(const Json&)>& print_text) {
-  Json& errors = document["unanswered"] = Json::array();
+Json encode_unanswered_routers(const RouterErrors& unanswered) {
+  Json errors = Json::array();
   for (const auto& [router, error] : unanswered) {
     errors.push_back({{"router", router}, {"error", encode_error(error)}});
   }
+  return errors;
+}
+
+ExitStatus print_answers(const Application& application, Json document, const RouterErrors& unanswered,
+                         const std::function<void(const Json&)>& print_text) {
+  document["unanswered"] = encode_unanswered_routers(unanswered);
   print_document(application.get_options().is_json, document, [&](const Json& /*document*/) {
     print_text(document);
     print_unanswered_routers(unanswered);

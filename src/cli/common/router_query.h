@@ -73,6 +73,7 @@ std::pair<std::string, Value> query_one_router(Application& application, const s
 Reply submit_command(Application& application, const std::string& router, const Command& command);
 
 void print_unanswered_routers(const RouterErrors& unanswered);
+Json encode_unanswered_routers(const RouterErrors& unanswered);
 
 // Prints `document` with the added field "unanswered", which text output sends to standard error. Returns
 // kFailed if a router did not answer.

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "cli/records/record_commands.h"
-#include "cli/records/record_options.h"
+#include "cli/records/record_table.h"
 #include "formats/units/times.h"
 
 namespace pomona {
@@ -36,9 +36,7 @@ struct AvailabilityTotal {
   }
 };
 
-void print_availability(const RecordOptions& options, const Json& document) {
-  const Json& total = document["total"];
-  const bool has_unknown_time = total["unknown_us"] > 0;
+RecordTable make_availability_table(const std::deque<AvailabilityView>& tunnels, bool has_unknown_time) {
   std::vector<Column> columns = {{"HEAD-END", "/head_end"},
                                  {"NAME", "/name"},
                                  {"CUSTOMER", "/customer", /*is_optional=*/true},
@@ -52,11 +50,26 @@ void print_availability(const RecordOptions& options, const Json& document) {
   if (has_unknown_time) {
     columns.insert(columns.end() - 1, {"OF RECORDED TIME %", "/recorded_availability_percent"});
   }
-  print_records(
-      options, document["tunnels"], columns,
-      {"head_end", "name", "customer", "service_us", "outage_count", "downtime_us", "longest_outage_us",
-       "unknown_us", "availability_percent", "recorded_availability_percent", "deleted"});
-  if (!options.prints_csv && !document["tunnels"].empty()) {
+  const auto encode_row = [&tunnels](std::size_t index) {
+    Json row = encode_json(tunnels[index]);
+    AvailabilityTotal own;
+    own.add_tunnel(tunnels[index]);
+    own.add_percentages(row);
+    return row;
+  };
+  return {.key = "tunnels",
+          .row_count = tunnels.size(),
+          .encode_row = encode_row,
+          .columns = std::move(columns),
+          .csv_keys = {"head_end", "name", "customer", "service_us", "outage_count", "downtime_us",
+                       "longest_outage_us", "unknown_us", "availability_percent",
+                       "recorded_availability_percent", "deleted"}};
+}
+
+void print_availability_notes(const RecordOptions& options, const Json& document) {
+  const Json& total = document["total"];
+  const bool has_unknown_time = total["unknown_us"] > 0;
+  if (!options.prints_csv && total["service_us"] > 0) {
     print_line(fmt::format("\nIn all: {}% available{}. Downtime: {}. Outages: {}",
                            format_json(total["availability_percent"]),
                            has_unknown_time ? ", where unknown time is not up" : "",
@@ -81,17 +94,18 @@ ExitStatus report_availability(Application& application, const RecordOptions& op
   }
   const RecordSelection selection = select_records(application, options);
   RouterErrors unanswered;
-  Json rows = Json::array();
+  std::deque<AvailabilityView> rows;
   Json incomplete_head_ends = Json::array();
+  std::vector<FormerNeighbor> former_neighbors;
   AvailabilityTotal total;
-  for (const auto& [router, report] :
+  for (auto& [router, report] :
        query_routers(application, selection.routers, make_availability_call(selection.query), unanswered)) {
-    for (const AvailabilityView& tunnel : report.tunnels) {
-      AvailabilityTotal own;
-      own.add_tunnel(tunnel);
-      own.add_percentages(rows.emplace_back(encode_json(tunnel)));
-      total.add_tunnel(tunnel);
+    for (AvailabilityView& tunnel : std::exchange(report.tunnels, {})) {
+      total.add_tunnel(rows.emplace_back(std::move(tunnel)));
     }
+    total.service_us += 1000 * static_cast<double>(report.unlisted_service_ms);
+    total.unknown_us += 1000 * static_cast<double>(report.unlisted_unknown_ms);
+    std::ranges::copy(report.former_neighbors, std::back_inserter(former_neighbors));
     if (report.complete_since > selection.query.from) {
       incomplete_head_ends.push_back(
           {{"head_end", router},
@@ -99,16 +113,16 @@ ExitStatus report_availability(Application& application, const RecordOptions& op
     }
   }
   check_selection(application, selection, rows.empty(), unanswered);
-  Json document = {{"tunnels", std::move(rows)},
-                   {"incomplete_head_ends", std::move(incomplete_head_ends)},
+  Json document = {{"incomplete_head_ends", std::move(incomplete_head_ends)},
+                   {"retired_routers", list_retired_routers(application, selection, former_neighbors)},
                    {"total",
                     {{"service_us", total.service_us},
                      {"downtime_us", total.downtime_us},
                      {"unknown_us", total.unknown_us},
                      {"outage_count", total.outage_count}}}};
   total.add_percentages(document["total"]);
-  return print_answers(application, std::move(document), unanswered,
-                       std::bind_front(print_availability, options));
+  return print_records(application, options, make_availability_table(rows, total.unknown_us > 0),
+                       std::move(document), unanswered, std::bind_front(print_availability_notes, options));
 }
 
 }  // namespace

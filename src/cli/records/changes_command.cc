@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/records/record_commands.h"
-#include "cli/records/record_options.h"
+#include "cli/records/record_table.h"
 
 namespace pomona {
 namespace {
@@ -27,21 +27,31 @@ std::string describe_difference(const Json& before, const Json& after) {
   return fmt::to_string(fmt::join(parts, "; "));
 }
 
-void print_changes(const RecordOptions& options, const Json& document) {
-  Json rows = document["changes"];
-  for (Json& row : rows) {
-    row["change"] =
-        row.contains("kind") ? row["kind"] : Json(describe_difference(row["before"], row["after"]));
-  }
-  print_records(options, rows,
-                {{"TIME", "/time_unix_us"},
-                 {"USER", "/user"},
-                 {"ROUTER", "/head_end"},
-                 {"ACTION", "/action"},
-                 {"NAME", "/name"},
-                 {"CHANGE", "/change"},
-                 {"REASON", "/reason", /*is_optional=*/true}},
-                {"time_unix_us", "user", "head_end", "action", "name", "change", "reason"});
+struct ChangeRow {
+  UnixTime time;
+  std::size_t router_index = 0;
+  std::string text;  // JSON, which takes less memory than a ChangeView.
+};
+
+RecordTable make_change_table(const std::deque<ChangeRow>& rows) {
+  return {"changes",
+          rows.size(),
+          [&rows](std::size_t index) { return Json::parse(rows[index].text); },
+          [](Json& row) {
+            row["change"] =
+                row.contains("kind") ? row["kind"] : Json(describe_difference(row["before"], row["after"]));
+          },
+          {{"TIME", "/time_unix_us"},
+           {"USER", "/user"},
+           {"ROUTER", "/head_end"},
+           {"ACTION", "/action"},
+           {"NAME", "/name"},
+           {"CHANGE", "/change"},
+           {"REASON", "/reason", /*is_optional=*/true}},
+          {"time_unix_us", "user", "head_end", "action", "name", "change", "reason"}};
+}
+
+void print_dropped_changes(const Json& document) {
   for (const Json& router : document["incomplete_head_ends"]) {
     print_error_line(fmt::format("pomona: {} has dropped the changes before {}, at limits.max_change_bytes",
                                  format_field("", router["head_end"]),
@@ -52,24 +62,33 @@ void print_changes(const RecordOptions& options, const Json& document) {
 ExitStatus list_changes(Application& application, const ChangeOptions& options) {
   const RecordSelection selection = select_records(application, options);
   RouterErrors unanswered;
-  std::vector<ChangeView> changes;
-  Json document = {{"changes", Json::array()}, {"incomplete_head_ends", Json::array()}};
-  for (auto& [router, list] :
-       query_routers(application, selection.routers, make_changes_call(selection.query), unanswered)) {
-    std::ranges::move(list.changes, std::back_inserter(changes));
+  std::deque<ChangeRow> rows;
+  RowMemoryLimit memory;
+  bool is_empty = true;
+  Json document = {{"incomplete_head_ends", Json::array()}};
+  const auto store_changes = [&](const std::string& router, const ChangeList& list) {
+    const auto router_index =
+        static_cast<std::size_t>(std::ranges::find(selection.routers, router) - selection.routers.begin());
+    is_empty &= list.changes.empty();
+    for (const ChangeView& change : list.changes) {
+      if (options.user.empty() || change.user == options.user) {
+        rows.push_back({change.time, router_index, format_as_json(change)});
+        memory.add_bytes(sizeof(ChangeRow) + rows.back().text.capacity());
+      }
+    }
     if (list.complete_since) {
       document["incomplete_head_ends"].push_back(
           {{"head_end", router},
            {"complete_since_unix_us", list.complete_since->time_since_epoch().count()}});
     }
-  }
-  check_selection(application, selection, changes.empty(), unanswered);
-  std::erase_if(changes, [&](const ChangeView& change) {
-    return !options.user.empty() && change.user != options.user;
-  });
-  std::ranges::stable_sort(changes, {}, &ChangeView::time);
-  std::ranges::transform(changes, std::back_inserter(document["changes"]), encode_json<ChangeView>);
-  return print_answers(application, std::move(document), unanswered, std::bind_front(print_changes, options));
+  };
+  visit_router_results(application, selection.routers, make_changes_call(selection.query), unanswered,
+                       store_changes);
+  check_selection(application, selection, is_empty, unanswered);
+  std::ranges::stable_sort(rows, {},
+                           [](const ChangeRow& row) { return std::pair(row.time, row.router_index); });
+  return print_records(application, options, make_change_table(rows), std::move(document), unanswered,
+                       print_dropped_changes);
 }
 
 }  // namespace

@@ -1,10 +1,8 @@
 #include "cli/records/record_options.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include "cli/tunnel/tunnel_reference.h"
-#include "formats/csv/csv_table.h"
 #include "formats/units/times.h"
 
 namespace pomona {
@@ -20,40 +18,6 @@ CLI::Option* add_time_option(CLI::App& command, const std::string& name, UnixTim
     field = *time;
   };
   return command.add_option_function<std::string>(name, set_field, description)->type_name("TIME");
-}
-
-bool is_duration_key(std::string_view key) {
-  return key.ends_with("_us") && !key.ends_with("_unix_us");
-}
-
-std::string format_csv_value(const std::string& key, const Json& value) {
-  if (value.is_string()) {
-    return value;
-  }
-  if (value.empty()) {
-    return "";
-  }
-  if (is_duration_key(key)) {
-    return fmt::format("{:.6f}", value.get<double>() / 1e6);
-  }
-  return key.ends_with("_mbps") ? format_json(value) : format_field(key, value);
-}
-
-void print_csv_records(const Json& rows, const std::vector<std::string>& keys) {
-  std::vector<std::string> cells(keys.size());
-  std::ranges::transform(keys, cells.begin(), [](const std::string& key) {
-    return is_duration_key(key) ? key.substr(0, key.size() - 2) + "s"
-                                : absl::StrReplaceAll(key, {{"_unix_us", ""}});
-  });
-  std::string text = format_csv_row(cells);
-  for (const Json& row : rows) {
-    std::ranges::transform(keys, cells.begin(), [&](const std::string& key) {
-      return format_csv_value(key, row.value(key, Json()));
-    });
-    text += format_csv_row(cells);
-  }
-  text.pop_back();
-  print_line(text);
 }
 
 void check_elements(Application& application, const RecordQuery& query, RouterErrors& unanswered) {
@@ -99,7 +63,8 @@ void add_record_options(CLI::App& command, RecordOptions& options, FailureFilter
                       "The end, which is excluded. A date means its start in UTC. Default: now");
   const auto set_month = [&query](const std::string& text) {
     const auto start = parse_time(text + "-01", UnixTime());
-    if (!start) {
+    // ISO 8601 reads YEAR-01 as a month.
+    if (!start || std::ranges::count(text, '-') != 1) {
       throw CLI::ValidationError("--month", fmt::format("\"{:.80}\" is not a month such as 2027-01", text));
     }
     query.from = *start;
@@ -151,23 +116,6 @@ void check_selection(Application& application, const RecordSelection& selection,
       check_elements(application, selection.query, unanswered);
     }
   }
-}
-
-void print_records(const RecordOptions& options, const Json& rows, const std::vector<Column>& table_columns,
-                   const std::vector<std::string>& csv_keys) {
-  if (options.prints_csv) {
-    print_csv_records(rows, csv_keys);
-    return;
-  }
-  Json cells = rows;
-  for (Json& row : cells) {
-    for (const auto& field : row.items()) {
-      if (is_duration_key(field.key()) && field.value().is_number()) {
-        field.value() = format_duration(Duration(field.value().get<std::int64_t>()));
-      }
-    }
-  }
-  print_table(cells, table_columns);
 }
 
 }  // namespace pomona

@@ -1,4 +1,4 @@
-// The options and the output that the record commands share.
+// The options that the record commands share.
 #pragma once
 
 #include "cli/common/router_query.h"
@@ -28,11 +28,5 @@ RecordSelection select_records(Application& application, const RecordOptions& op
 // news.
 void check_selection(Application& application, const RecordSelection& selection, bool is_empty,
                      RouterErrors& unanswered);
-
-// Prints the array `rows` as a table or as CSV, which has ISO 8601 times, seconds and Mbit/s. A key that ends
-// in
-// "_us" is a length of time.
-void print_records(const RecordOptions& options, const Json& rows, const std::vector<Column>& table_columns,
-                   const std::vector<std::string>& csv_keys);
 
 }  // namespace pomona

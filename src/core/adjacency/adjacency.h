@@ -109,6 +109,9 @@ class Adjacency {
   // Requires a connection.
   [[nodiscard]] LinkTiming get_timing() const;
   [[nodiscard]] TimePoint get_last_echo_time() const { return connection_->lease.get_last_echo_time(); }
+  [[nodiscard]] TimePoint get_last_arrival_time() const {
+    return std::max(connection_->lease.get_timing().received_at, connection_->thread_lease.arrival_time);
+  }
   // The highest version that both ends support, or 0 until the peer's hello has arrived.
   [[nodiscard]] std::uint32_t get_protocol_version() const {
     return connection_ ? connection_->protocol_version : 0;

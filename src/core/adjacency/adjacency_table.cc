@@ -20,6 +20,7 @@ void AdjacencyTable::reconfigure(const RouterSettings& settings) {
   for (Adjacency& adjacency : adjacencies_) {
     const auto link = std::ranges::find(settings.links, adjacency.get_link_name(), &LinkSettings::name);
     if (link == settings.links.end() || link->neighbor != adjacency.get_neighbor()) {
+      losses_.record_signal_loss(adjacency.get_link(), context_.now.monotonic);
       abort_connection(adjacency, "the link left the configuration");
     }
   }
@@ -303,8 +304,11 @@ void AdjacencyTable::release_connection(Adjacency& adjacency, std::string_view c
 void AdjacencyTable::report_loss(const Adjacency& adjacency, std::string_view cause) {
   ++loss_count_;
   const std::optional<RetainedAdjacency>& retained = adjacency.get_retained();
+  const TimePoint overdue_time = retained ? kNever
+                                          : adjacency.get_last_arrival_time() +
+                                                adjacency.get_negotiated_timers().keepalive_interval * 3 / 2;
   losses_.record_loss(adjacency.get_link(), retained ? retained->echo_time : adjacency.get_last_echo_time(),
-                      context_.now);
+                      overdue_time, context_.now);
   changes_.push_back({.link = adjacency.get_link(),
                       .is_up = false,
                       .is_silent = adjacency.get_expiry() <= context_.now.monotonic});

@@ -13,10 +13,12 @@ class LinkLossLog {
   // The link worked until `time`, and the end of its adjacency follows.
   void record_signal_loss(LinkId link, TimePoint time) { signal_loss_ = {link, time}; }
 
-  // The link has worked in both directions at or after `echo_time`.
-  void record_loss(LinkId link, TimePoint echo_time, Instant now) {
-    const TimePoint failure_time =
-        signal_loss_.first == link ? std::max(echo_time, signal_loss_.second) : echo_time;
+  // The link has worked in both directions at or after `echo_time`. From `overdue_time` on, a keepalive was
+  // missing, so a later loss of signal need not be the failure.
+  void record_loss(LinkId link, TimePoint echo_time, TimePoint overdue_time, Instant now) {
+    const TimePoint failure_time = signal_loss_.first == link && signal_loss_.second < overdue_time
+                                       ? std::max(echo_time, signal_loss_.second)
+                                       : echo_time;
     // Only a new loss drops the old ones, so that their expiry originates no record.
     std::erase_if(losses_, [&](const LinkLoss& loss) {
       return std::chrono::abs(now.wall - loss.detection_time) > kMinRetention;
@@ -33,7 +35,7 @@ class LinkLossLog {
  private:
   // A head-end reads a loss within 7 s of it.
   static constexpr Duration kMinRetention = std::chrono::seconds(10);
-  static constexpr std::size_t kMaxLossCount = 64;
+  static constexpr std::size_t kMaxLossCount = 256;  // A router may have that many links.
 
   std::pair<LinkId, TimePoint> signal_loss_;
   std::vector<LinkLoss> losses_;

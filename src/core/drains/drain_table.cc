@@ -81,8 +81,14 @@ std::uint64_t DrainTable::append_drain(const SetDrain& command, std::optional<st
                                          [](const PendingCommand& other) { return other.command.drain; });
   const bool was_drained =
       pending == pending_commands_.rend() ? drains_.contains(drain) : pending->command.is_drained;
+  std::string reason = describe_drain(drain).reason;
+  for (const PendingCommand& other : pending_commands_) {
+    if (other.command.drain == drain && (!other.command.is_drained || !other.command.reason.empty())) {
+      reason = other.command.is_drained ? other.command.reason : "";
+    }
+  }
   if (was_drained == command.is_drained &&
-      (!was_drained || command.reason.empty() || command.reason == describe_drain(drain).reason)) {
+      (!was_drained || command.reason.empty() || command.reason == reason)) {
     return log_.append(make_key(drain), std::move(value));
   }
   const auto get_state = [](bool is_drained) {

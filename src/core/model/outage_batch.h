@@ -1,9 +1,14 @@
 // What a head-end hands to its host for the outage file. The host asks for it, so no failure waits for it.
 #pragma once
 
+#include <set>
+
 #include "core/model/views.h"
 
 namespace pomona {
+
+// A smaller change of the offset between the clocks may be a preemption between their readings.
+inline constexpr Duration kMinClockStep = std::chrono::seconds(1);
 
 // A tunnel's existence or customer has changed.
 struct TunnelPeriodUpdate {
@@ -30,15 +35,19 @@ struct OutageUpdate {
   ChangeCause cause = ChangeCause::kLinkFailure;
   std::vector<std::string> links;
   std::vector<std::string> srlgs;
+  std::vector<std::string> routers;
   std::string message;
   bool precedes_session =
-      false;                  // The tunnel was down at the session's start. Only the file knows since when.
-  bool is_settled = false;    // Only the end may still change.
-  bool is_withdrawn = false;  // The path has not failed after all.
+      false;  // The tunnel was down at the session's start. Only the file knows since when.
+  // It has begun as the head-end's own outage, and `cause` applies only from the session's start.
+  bool follows_start = false;
+  bool continues_previous = false;  // Its path had already failed when it ended the previous outage.
+  bool is_settled = false;          // Only the end may still change.
+  bool is_withdrawn = false;        // The path has not failed after all.
 };
 
-// The tunnel was up on a path through `router`, whose switch was unverified. It replaces the earlier update
-// with the same name, router and start.
+// The tunnel was up on a path through `router`, whose switch was unverified. Without a router, evidence is
+// missing for another reason. It replaces the earlier update with the same name, router and start.
 struct UnverifiedPeriod {
   std::string name;
   RouterId router{};
@@ -53,6 +62,8 @@ struct OutageSession {
   UnixTime start;
   // Records from before the session were lost. Otherwise the router did not run since its last record.
   bool follows_gap = false;
+  UnixTime last_activity_time;  // Before `start`: a neighbor heard the router, or the router saved a change.
+  std::vector<TunnelPeriodUpdate> saved_periods;  // From the change records, oldest first.
 };
 
 // A pass is a run of batches that hands over everything that was known at its first one.
@@ -63,6 +74,7 @@ struct OutageBatch {
   std::vector<OutageUpdate> outages;
   bool ends_unverified_periods = false;  // Those that last end now, unless this batch has them.
   std::vector<UnverifiedPeriod> unverified_periods;
+  std::set<std::string> neighbors;  // The configured ones.
   // In the last batch of a pass: no outage that a later batch adds starts before this time.
   std::optional<TimePoint> recorded_until;
 };

@@ -28,14 +28,22 @@ struct OutageView {
   UnixTime start;
   std::optional<UnixTime> end;
   std::string cause;
-  std::vector<std::string> links;  // Of the path, which failed.
-  std::vector<std::string> srlgs;  // Of `links`.
+  std::vector<std::string> links;    // Of the path, which failed.
+  std::vector<std::string> srlgs;    // Of `links`.
+  std::vector<std::string> routers;  // Of the path, which lost all their links and not to one SRLG.
   std::string message;
+  bool ends_with_deletion = false;
 };
 
 struct UnixInterval {
   UnixTime start;
   UnixTime end;
+};
+
+// A router whose last link to this one has left the configuration since the start of the queried time.
+struct FormerNeighbor {
+  std::string router;
+  UnixTime removal_time;
 };
 
 struct OutagePage {
@@ -44,6 +52,7 @@ struct OutagePage {
   // The parts of the queried time in which a selected tunnel may have existed without a record.
   std::vector<UnixInterval> unknown_periods;
   bool has_tunnel = false;  // Whether any tunnel, past or present, has the queried name and customer.
+  std::vector<FormerNeighbor> former_neighbors;
 };
 
 // The part of the queried time in which a tunnel existed and had one customer.
@@ -62,6 +71,10 @@ struct AvailabilityView {
 struct AvailabilityReport {
   std::vector<AvailabilityView> tunnels;
   UnixTime complete_since;  // A tunnel that was deleted earlier has left no record.
+  std::vector<FormerNeighbor> former_neighbors;
+  // The sums of the tunnels that a query for a link or an SRLG does not list.
+  std::int64_t unlisted_service_ms = 0;  // In microseconds, they could overflow.
+  std::int64_t unlisted_unknown_ms = 0;
 };
 
 enum class ChangeAction : std::uint8_t { kCreate, kUpdate, kDelete, kDrain, kUndrain };

@@ -106,6 +106,8 @@ class Router {
   void record_signal_loss(LinkId link, TimePoint time);
   // When the router last learned of a failure, or when the precedence of its repairs ends.
   [[nodiscard]] TimePoint get_last_failure_time() const;
+  // When a failure last began an outage of an own tunnel.
+  [[nodiscard]] TimePoint get_last_outage_time() const;
   // A host that is this late for Output::read_deadline may send an empty datagram on each link, after which
   // the neighbors wait longer. See docs/protocol/keepalives.md#stall-notices.
   [[nodiscard]] Duration get_stall_timeout() const;

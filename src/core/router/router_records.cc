@@ -15,6 +15,7 @@ tl::expected<OutageBatch, CommandError> Router::take_outage_batch(bool restarts_
   const TimePoint now = modules_->context.now.monotonic;
   OutageBatch batch = outages.take_batch(
       {.get_topology_record = std::bind_front(&LinkState::get_topology_body, &modules_->link_state),
+       .is_reachable = std::bind_front(&LinkState::is_reachable, &modules_->link_state),
        .oldest_evidence =
            std::max(modules_->signaling.get_evidence().get_change_time(), now) - kMaxEvidenceAge,
        .was_disk_outdated = modules_->log.was_disk_outdated()});
@@ -39,7 +40,11 @@ void Router::record_signal_loss(LinkId link, TimePoint time) {
 
 TimePoint Router::get_last_failure_time() const {
   return std::max({modules_->context.overload.get_repair_window_end(), modules_->ted.get_last_failure_time(),
-                   modules_->head_end.get_outages().get_last_detection_time()});
+                   get_last_outage_time()});
+}
+
+TimePoint Router::get_last_outage_time() const {
+  return modules_->head_end.get_outages().get_last_detection_time();
 }
 
 }  // namespace pomona

@@ -1,5 +1,7 @@
 #include "core/tunnels/change_query.h"
 
+#include <set>
+
 #include "core/tunnels/saved_tunnel.h"
 #include "core/wire/saved_requests.pb.h"
 
@@ -60,6 +62,38 @@ ChangeList select_changes(const std::string& router, const ChangeSegments& saved
     list.changes.erase(list.changes.begin(), list.changes.end() - static_cast<std::ptrdiff_t>(query.limit));
   }
   return list;
+}
+
+void add_saved_changes(OutageBatch& batch, const ChangeSegments& saved) {
+  OutageSession& session = *batch.session;
+  using Kind = TunnelPeriodUpdate::Kind;
+  const auto decode_customer = [](const std::string& bytes) {
+    return decode_saved_tunnel(bytes).value_or(TunnelSpec()).customer;
+  };
+  std::set<std::string> names;
+  wire::SavedChanges segment;
+  for (const std::string& bytes : saved.segments) {
+    segment.ParseFromString(bytes);
+    for (const wire::SavedChange& change : segment.changes()) {
+      const UnixTime time = get_change_time(change);
+      if (time < session.start) {
+        session.last_activity_time = std::max(session.last_activity_time, time);
+      } else if (time <= batch.now.wall) {
+        continue;  // The session's own. A later time is from before a step of the clock.
+      }
+      const std::string old_customer = decode_customer(change.before());
+      std::string customer = decode_customer(change.after());
+      if (!change.drain_kind().empty() ||
+          (change.has_before() && change.has_after() && customer == old_customer)) {
+        continue;
+      }
+      if (names.insert(change.name()).second && change.has_before()) {
+        session.saved_periods.push_back({Kind::kLoaded, change.name(), old_customer, time});
+      }
+      session.saved_periods.push_back(
+          {change.has_after() ? Kind::kStarted : Kind::kEnded, change.name(), std::move(customer), time});
+    }
+  }
 }
 
 }  // namespace pomona

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/model/records.h"
 #include "core/wire/link_state.pb.h"
 
 namespace pomona {
@@ -26,6 +27,14 @@ void add_distinct_name(std::vector<std::string>& names, const std::string& name)
   }
 }
 
+// Both times are on the wall clock of the router that reports `loss`.
+UnixInterval decode_loss_times(const wire::LinkLoss& loss) {
+  constexpr std::uint64_t kMaxMicroseconds = INT64_MAX / 4;
+  const UnixTime failure_time{Duration(std::min<std::uint64_t>(loss.failure_unix_us(), kMaxMicroseconds))};
+  return {failure_time,
+          failure_time + Duration(std::min<std::uint64_t>(loss.detection_delay_us(), kMaxMicroseconds))};
+}
+
 void add_failed_link(OutageUpdate& update, const wire::TopologyRecord& record, std::string_view link_name) {
   for (const wire::TopologyLink& link : record.links()) {
     if (link.name() == link_name) {
@@ -40,23 +49,52 @@ void add_failed_link(OutageUpdate& update, const wire::TopologyRecord& record, s
 // Parses each topology record once for a batch.
 class OutageRecorder::RecordCache {
  public:
-  explicit RecordCache(const OutageSources& sources) : sources_(sources) {}
+  RecordCache(const Graph& graph, const OutageSources& sources) : graph_(graph), sources_(sources) {}
 
-  const wire::TopologyRecord& get_record(RouterId router) {
-    const auto [entry, is_new] = records_.try_emplace(router);
+  const wire::TopologyRecord& get_record(NodeIndex node) {
+    const auto [entry, is_new] = records_.try_emplace(node);
     if (is_new) {
-      entry->second.ParseFromString(sources_.get_topology_record(router));
+      entry->second.ParseFromString(sources_.get_topology_record(graph_.get_node(node).id));
     }
     return entry->second;
   }
 
+  [[nodiscard]] bool is_reachable(NodeIndex node) const { return sources_.is_reachable(node); }
+
+  // Whether `node` has become unreachable at about `time`, by the loss of links that share no SRLG.
+  bool has_router_failed(NodeIndex node, UnixTime time) {
+    const auto [entry, is_new] = router_failures_.try_emplace(node);
+    if (!is_new || is_reachable(node)) {
+      return entry->second;
+    }
+    std::size_t lost_count = 0;
+    std::map<std::string, std::size_t> lost_counts_by_srlg;
+    for (const EdgeIndex edge : graph_.get_node(node).out_edges) {
+      const wire::TopologyRecord& record = get_record(graph_.get_edge(edge).to);
+      if (std::ranges::any_of(record.link_losses(), [&](const wire::LinkLoss& loss) {
+            return LinkId{loss.link()} == graph_.get_details(edge).link &&
+                   std::chrono::abs(decode_loss_times(loss).end - time) < kOutageSettlingTime;
+          })) {
+        OutageUpdate lost;
+        add_failed_link(lost, record, graph_.get_link_name(edge));
+        std::ranges::for_each(lost.srlgs, [&](const std::string& srlg) { ++lost_counts_by_srlg[srlg]; });
+        ++lost_count;
+      }
+    }
+    return entry->second = lost_count > 1 && std::ranges::none_of(lost_counts_by_srlg, [&](const auto& srlg) {
+                             return srlg.second == lost_count;
+                           });
+  }
+
  private:
+  const Graph& graph_;
   const OutageSources& sources_;
-  std::map<RouterId, wire::TopologyRecord> records_;
+  std::map<NodeIndex, wire::TopologyRecord> records_;
+  std::map<NodeIndex, bool> router_failures_;
 };
 
 OutageRecorder::OutageRecorder(const HeadEndPart& part)
-    : HeadEndPart(part), new_session_(OutageSession{context_.now.wall}) {}
+    : HeadEndPart(part), new_session_({{context_.now.wall}, get_now()}) {}
 
 void OutageRecorder::record_transition(const Tunnel& tunnel, const TunnelTransition& transition) {
   using tunnel_state::Kind;
@@ -87,13 +125,14 @@ void OutageRecorder::record_period(TrackedTunnel& tracked, const Tunnel& tunnel,
   const std::string& customer = tunnel.saved->spec.customer;
   if (transition.from == tunnel_state::Kind::kUnsaved) {
     tracked = {.name = tunnel.name, .customer = customer, .up_since = get_now()};
-    periods_.push_back({transition.cause == ChangeCause::kStart ? Kind::kLoaded : Kind::kStarted, tunnel.name,
-                        customer, transition.time});
+    periods_.push_back({{transition.cause == ChangeCause::kStart ? Kind::kLoaded : Kind::kStarted,
+                         tunnel.name, customer, transition.time},
+                        get_now()});
   } else if (transition.to == tunnel_state::Kind::kUnsaved) {
-    periods_.push_back({Kind::kEnded, tunnel.name, {}, transition.time});
+    periods_.push_back({{Kind::kEnded, tunnel.name, {}, transition.time}, get_now()});
   } else if (tracked.customer != customer) {
     tracked.customer = customer;
-    periods_.push_back({Kind::kStarted, tunnel.name, customer, transition.time});
+    periods_.push_back({{Kind::kStarted, tunnel.name, customer, transition.time}, get_now()});
   }
 }
 
@@ -108,7 +147,8 @@ OutageRecorder::PendingOutage& OutageRecorder::add_outage(TrackedTunnel& tracked
                                   .route = std::exchange(tracked.route, {}),
                                   .up_since = tracked.up_since,
                                   .evidence_time = get_now(),
-                                  .detection_time = get_now()})
+                                  .detection_time = get_now(),
+                                  .start = get_now()})
       ->second;
 }
 
@@ -122,6 +162,12 @@ void OutageRecorder::update_outage(TrackedTunnel& tracked, const Tunnel& tunnel,
   if (is_new) {
     tracked.outage_number = update.number;
     update.precedes_session = transition.from == Kind::kUnsaved && transition.cause == ChangeCause::kStart;
+    if (const auto* down = tunnel.state.find<tunnel_state::Down>();
+        down != nullptr && update.precedes_session) {
+      const std::vector<Route>& earlier_routes = tunnel.earlier_paths.routes;
+      outage.route = down->last_path.route.empty() && !earlier_routes.empty() ? earlier_routes.front()
+                                                                              : down->last_path.route;
+    }
     // A repair or a switchover may be the first notice of its failure.
     update.cause = has_ended ? transition.outage->cause : transition.cause;
     last_detection_time_ = is_failure_cause(update.cause) ? get_now() : last_detection_time_;
@@ -155,12 +201,14 @@ void OutageRecorder::queue_outage(PendingOutage& outage) {
 }
 
 void OutageRecorder::restart_session() {
-  new_session_ = {context_.now.wall, /*follows_gap=*/true};
+  new_session_ = {{context_.now.wall, /*follows_gap=*/true}, get_now()};
   pass_period_count_ = pass_outage_count_ = 0;
   periods_.clear();
   for (const auto& [id, tunnel] : table_.get_all()) {
     if (const auto tracked = tunnels_.find(id); tracked != tunnels_.end()) {
-      periods_.push_back({TunnelPeriodUpdate::Kind::kLoaded, tunnel->name, tracked->second.customer});
+      periods_.push_back(
+          {{TunnelPeriodUpdate::Kind::kLoaded, tunnel->name, tracked->second.customer, context_.now.wall},
+           get_now()});
     }
   }
   std::erase_if(outages_, [](const auto& entry) { return entry.second.end != kNever; });
@@ -172,9 +220,15 @@ void OutageRecorder::restart_session() {
 }
 
 OutageBatch OutageRecorder::take_batch(const OutageSources& sources) {
-  OutageBatch batch{.now = context_.now, .session = std::exchange(new_session_, std::nullopt)};
-  if (batch.session) {
-    batch.session->follows_gap |= sources.was_disk_outdated;
+  OutageBatch batch{.now = context_.now};
+  for (const LinkSettings& link : settings_.links) {
+    batch.neighbors.insert(link.neighbor);
+  }
+  RecordCache records(ted_.get_graph(), sources);
+  if (const auto session = std::exchange(new_session_, std::nullopt)) {
+    const UnixTime start = correct_wall_time(session->update.start, session->time);
+    batch.session = {start, session->update.follows_gap || sources.was_disk_outdated,
+                     find_last_activity_time(start, records)};
   }
   if (pass_period_count_ + pass_outage_count_ == 0) {
     pass_period_count_ = periods_.size();
@@ -185,10 +239,10 @@ OutageBatch OutageRecorder::take_batch(const OutageSources& sources) {
         queued_numbers_.empty() ? std::clamp(sources.oldest_evidence, earliest, get_now()) : earliest;
   }
   for (; pass_period_count_ > 0 && batch.periods.size() < kMaxUpdatesPerBatch; --pass_period_count_) {
-    batch.periods.push_back(std::move(periods_.front()));
+    TunnelPeriodUpdate& period = batch.periods.emplace_back(std::move(periods_.front().update));
+    period.time = correct_wall_time(period.time, periods_.front().time);
     periods_.pop_front();
   }
-  RecordCache records(sources);
   for (std::size_t count = batch.periods.size(); pass_outage_count_ > 0 && count < kMaxUpdatesPerBatch;
        ++count) {
     append_update(queued_numbers_.front(), records, batch);
@@ -201,15 +255,60 @@ OutageBatch OutageRecorder::take_batch(const OutageSources& sources) {
   return batch;
 }
 
+UnixTime OutageRecorder::correct_wall_time(UnixTime wall, TimePoint time) const {
+  const UnixTime corrected = context_.now.wall - (get_now() - time);
+  return std::chrono::abs(corrected - wall) < kMinClockStep ? wall : corrected;
+}
+
+UnixTime OutageRecorder::find_last_activity_time(UnixTime start, RecordCache& records) const {
+  const Graph& graph = ted_.get_graph();
+  UnixTime last_time;
+  if (ted_.get_own_node() == kNoNode) {
+    return last_time;
+  }
+  for (const EdgeIndex edge : graph.get_node(ted_.get_own_node()).out_edges) {
+    for (const wire::LinkLoss& loss : records.get_record(graph.get_edge(edge).to).link_losses()) {
+      if (const UnixTime time = decode_loss_times(loss).start;
+          LinkId{loss.link()} == graph.get_details(edge).link && time < start) {
+        last_time = std::max(last_time, time);
+      }
+    }
+  }
+  return last_time;
+}
+
 void OutageRecorder::append_update(std::uint64_t number, RecordCache& records, OutageBatch& batch) {
   PendingOutage& outage = outages_.at(number);
   OutageUpdate& update = outage.update;
+  TimePoint unknown_start = kNever;
   if (!update.is_settled) {
-    locate_failure(outage, records);
     update.is_settled = get_now() >= outage.detection_time + kOutageSettlingTime || update.is_withdrawn;
+    if (update.cause != ChangeCause::kStart) {
+      locate_failure(outage, records);
+      unknown_start =
+          update.is_settled && !update.is_withdrawn ? find_unknown_start(outage, records) : kNever;
+    } else if (update.is_settled && !update.end) {
+      // The crash may have lost the outage of a failure, or the head-end may have missed that failure.
+      add_down_links(outage, records, update);
+      update.follows_start = !update.links.empty();
+      update.cause = update.follows_start ? ChangeCause::kLinkFailure : update.cause;
+    }
+    if (update.is_settled && update.cause == ChangeCause::kLinkFailure && update.links.empty()) {
+      add_down_links(outage, records, update);
+    }
+  }
+  if (update.end) {
+    update.end = correct_wall_time(*update.end, outage.end);
   }
   // The monotonic clock gives the length, whatever steps the wall clock has made.
-  update.start = update.end.value_or(context_.now.wall) - (std::min(outage.end, get_now()) - outage.start);
+  const UnixTime end = update.end.value_or(context_.now.wall);
+  const auto convert_time = [&](TimePoint time) { return end - (std::min(outage.end, get_now()) - time); };
+  update.start = convert_time(outage.start);
+  if (unknown_start != kNever) {
+    batch.unverified_periods.push_back({.name = update.name,
+                                        .start = convert_time(unknown_start),
+                                        .end = outage.is_suspected ? end : update.start});
+  }
   if (!outage.is_suspected) {
     batch.outages.push_back(update);
   }
@@ -221,37 +320,83 @@ void OutageRecorder::append_update(std::uint64_t number, RecordCache& records, O
   }
 }
 
-void OutageRecorder::locate_failure(PendingOutage& outage, RecordCache& records) const {
+void OutageRecorder::add_down_links(const PendingOutage& outage, RecordCache& records,
+                                    OutageUpdate& update) const {
   const Graph& graph = ted_.get_graph();
-  const auto convert_time = [this](std::uint64_t unix_us) {
-    constexpr std::uint64_t kMaxUnixUs = INT64_MAX / 2;
-    return get_now() + (UnixTime(Duration(std::min(unix_us, kMaxUnixUs))) - context_.now.wall);
-  };
-  const TimePoint earliest_detection =
-      std::max(outage.up_since, std::min(outage.evidence_time, outage.detection_time - kMaxEvidenceAge));
   for (const EdgeIndex edge : ted_.resolve_route(table_.get_own_id(), outage.route)) {
-    const LinkId link = graph.get_details(edge).link;
     for (const NodeIndex node : {graph.get_edge(edge).from, graph.get_edge(edge).to}) {
-      const wire::TopologyRecord& record = records.get_record(graph.get_node(node).id);
-      bool has_failed = link == outage.failed_link;
-      for (const wire::LinkLoss& loss : record.link_losses()) {
-        const TimePoint time = convert_time(loss.failure_unix_us());
-        if (LinkId{loss.link()} == link && time <= outage.detection_time &&
-            time + Duration(loss.detection_delay_us()) >= earliest_detection) {
-          outage.link_failure_time = std::min(outage.link_failure_time, time - kWallClockTolerance);
-          outage.has_failed_link_report |= link == outage.failed_link;
-          has_failed = true;
-        }
-      }
-      if (has_failed) {
-        add_failed_link(outage.update, record, graph.get_link_name(edge));
+      if (!graph.get_edge(edge).is_usable && !outage.is_suspected) {
+        add_failed_link(update, records.get_record(node), graph.get_link_name(edge));
       }
     }
   }
+}
+
+TimePoint OutageRecorder::find_unknown_start(const PendingOutage& outage, RecordCache& records) const {
+  // The tunnel has left its path between a link's last keepalive and the detection of its loss.
+  if (outage.is_suspected) {
+    return outage.link_failure_time == kNever ? kNever : outage.start;
+  }
+  // A link whose two ends are cut off may have failed earlier than the reported one.
+  const Graph& graph = ted_.get_graph();
+  const TimePoint evidence_time = std::max(outage.up_since, outage.evidence_time);
+  const auto is_hidden = [&](EdgeIndex edge) {
+    return !records.is_reachable(graph.get_edge(edge).from) && !records.is_reachable(graph.get_edge(edge).to);
+  };
+  return evidence_time < outage.start &&
+                 std::ranges::any_of(ted_.resolve_route(table_.get_own_id(), outage.route), is_hidden)
+             ? evidence_time
+             : kNever;
+}
+
+void OutageRecorder::locate_failure(PendingOutage& outage, RecordCache& records) const {
+  const Graph& graph = ted_.get_graph();
+  const auto convert_time = [this](UnixTime time) { return get_now() + (time - context_.now.wall); };
+  const TimePoint earliest_detection =
+      std::max(outage.up_since, std::min(outage.evidence_time, outage.detection_time - kMaxEvidenceAge));
+  // A reload ends a link in the slice in which the own tunnels leave it.
+  const TimePoint latest_failure =
+      outage.detection_time - (outage.is_suspected ? kWallClockTolerance : Duration{});
+  bool is_certain = !outage.is_suspected;
+  const auto match_losses = [&](TimePoint earliest) {
+    for (const EdgeIndex edge : ted_.resolve_route(table_.get_own_id(), outage.route)) {
+      const LinkId link = graph.get_details(edge).link;
+      const std::array ends{graph.get_edge(edge).from, graph.get_edge(edge).to};
+      bool has_failed = link == outage.failed_link;
+      for (const NodeIndex node : ends) {
+        for (const wire::LinkLoss& loss : records.get_record(node).link_losses()) {
+          const auto [failure_time, detection_time] = decode_loss_times(loss);
+          if (LinkId{loss.link()} == link && convert_time(failure_time) <= latest_failure &&
+              convert_time(detection_time) >= earliest) {
+            outage.link_failure_time =
+                std::min(outage.link_failure_time, convert_time(failure_time) - kWallClockTolerance);
+            outage.has_failed_link_report |= link == outage.failed_link;
+            is_certain |= convert_time(detection_time) <= outage.detection_time;
+            has_failed = true;
+          }
+        }
+      }
+      for (const NodeIndex node :
+           has_failed ? std::span<const NodeIndex>(ends) : std::span<const NodeIndex>()) {
+        add_failed_link(outage.update, records.get_record(node), graph.get_link_name(edge));
+        if (records.has_router_failed(node, context_.now.wall - (get_now() - outage.detection_time))) {
+          add_distinct_name(outage.update.routers, std::string(graph.get_router_name(node)));
+        }
+      }
+    }
+  };
+  match_losses(earliest_detection);
+  // The path has failed before the tunnel took it, while its Resv or the notice of a standby's loss was on
+  // its way.
+  if (outage.link_failure_time == kNever && outage.update.cause == ChangeCause::kLinkFailure && is_certain &&
+      outage.detection_time < outage.up_since + kMaxEvidenceAge) {
+    match_losses(outage.detection_time - kMaxEvidenceAge);
+  }
   if (outage.link_failure_time != kNever) {
-    outage.is_suspected = false;
+    outage.is_suspected = !is_certain;
     outage.update.cause =
         is_failure_cause(outage.update.cause) ? ChangeCause::kLinkFailure : outage.update.cause;
+    outage.update.continues_previous = outage.link_failure_time + kWallClockTolerance < outage.up_since;
   }
   // The loss of another link may be later than the one that the notice has named.
   const bool is_dated =

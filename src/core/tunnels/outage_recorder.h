@@ -12,6 +12,7 @@ namespace pomona {
 // What a pass needs to know of the rest of the router.
 struct OutageSources {
   std::function<const std::string&(RouterId)> get_topology_record;  // Its body, or an empty one.
+  std::function<bool(NodeIndex)> is_reachable;
   TimePoint oldest_evidence;  // No tunnel that reads up has older evidence.
   bool was_disk_outdated = false;
 };
@@ -46,7 +47,7 @@ class OutageRecorder : HeadEndPart {
 
   struct PendingOutage {
     OutageUpdate update;
-    Route route;
+    Route route;  // For the outage of a start, the last one before it.
     std::optional<LinkId> failed_link;
     TimePoint up_since;
     TimePoint evidence_time;  // Every link of `route` has worked at or after it.
@@ -59,6 +60,12 @@ class OutageRecorder : HeadEndPart {
     bool is_queued = false;
   };
 
+  template <typename Update>
+  struct Timed {
+    Update update;
+    TimePoint time;
+  };
+
   void record_period(TrackedTunnel& tracked, const Tunnel& tunnel, const TunnelTransition& transition);
   PendingOutage& add_outage(TrackedTunnel& tracked, const Tunnel& tunnel);
   void update_outage(TrackedTunnel& tracked, const Tunnel& tunnel, const TunnelTransition& transition);
@@ -66,13 +73,21 @@ class OutageRecorder : HeadEndPart {
   void queue_outage(PendingOutage& outage);
   // Sets the start, the links and the SRLGs from the losses that the routers of the route have advertised.
   void locate_failure(PendingOutage& outage, RecordCache& records) const;
+  // Names the links of the route that are down now.
+  void add_down_links(const PendingOutage& outage, RecordCache& records, OutageUpdate& update) const;
+  // Returns since when the path may have been broken before the stored outage, or kNever.
+  [[nodiscard]] TimePoint find_unknown_start(const PendingOutage& outage, RecordCache& records) const;
+  // Returns when a neighbor last heard this router before `start`, as far as its losses tell.
+  [[nodiscard]] UnixTime find_last_activity_time(UnixTime start, RecordCache& records) const;
+  // Returns what the wall clock, as it is now, would have shown at `time`, when it showed `wall`.
+  [[nodiscard]] UnixTime correct_wall_time(UnixTime wall, TimePoint time) const;
   void append_update(std::uint64_t number, RecordCache& records, OutageBatch& batch);
 
   absl::flat_hash_map<TunnelId, TrackedTunnel> tunnels_;
   std::map<std::uint64_t, PendingOutage> outages_;  // Those that last, or that the host still lacks.
-  std::deque<TunnelPeriodUpdate> periods_;
+  std::deque<Timed<TunnelPeriodUpdate>> periods_;
   std::deque<std::uint64_t> queued_numbers_;
-  std::optional<OutageSession> new_session_;
+  std::optional<Timed<OutageSession>> new_session_;
   // What remains of the running pass, and what it will claim.
   std::size_t pass_period_count_ = 0;
   std::size_t pass_outage_count_ = 0;

@@ -8,6 +8,11 @@
 
 namespace pomona {
 
+struct RecordClient {
+  bool is_admin = false;
+  std::function<bool()> is_abandoned;  // See HttpRequest.
+};
+
 class RecordBackend {
  public:
   // Called once, on the event-loop thread.
@@ -16,9 +21,10 @@ class RecordBackend {
 
   virtual ~RecordBackend() = default;
 
-  virtual void query_outages(RecordQuery query, Handler<OutagePage> handle_result) = 0;
-  virtual void query_availability(RecordQuery query, Handler<AvailabilityReport> handle_result) = 0;
-  virtual void query_changes(RecordQuery query, Handler<ChangeList> handle_result) = 0;
+  virtual void query_outages(RecordQuery query, RecordClient client, Handler<OutagePage> handle_result) = 0;
+  virtual void query_availability(RecordQuery query, RecordClient client,
+                                  Handler<AvailabilityReport> handle_result) = 0;
+  virtual void query_changes(RecordQuery query, RecordClient client, Handler<ChangeList> handle_result) = 0;
   virtual std::vector<DrainView> describe_drains(const std::vector<Drain>& drains) = 0;
 };
 

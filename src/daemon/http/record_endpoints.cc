@@ -31,6 +31,10 @@ RecordQuery parse_record_query(const Call& call) {
   return query;
 }
 
+RecordClient get_record_client(const Call& call) {
+  return {call.request.access == Access::kAdmin, call.request.is_abandoned};
+}
+
 // The response is the JSON form of the result, whose large array `list` is its first field.
 template <typename Result, typename Element>
 RecordBackend::Handler<Result> make_record_handler(const Call& call, std::vector<Element> Result::* list) {
@@ -53,17 +57,18 @@ RecordBackend::Handler<Result> make_record_handler(const Call& call, std::vector
 }  // namespace
 
 void list_outages(const Call& call) {
-  call.services.backend.get_records().query_outages(parse_record_query(call),
+  call.services.backend.get_records().query_outages(parse_record_query(call), get_record_client(call),
                                                     make_record_handler(call, &OutagePage::outages));
 }
 
 void get_availability(const Call& call) {
   call.services.backend.get_records().query_availability(
-      parse_record_query(call), make_record_handler(call, &AvailabilityReport::tunnels));
+      parse_record_query(call), get_record_client(call),
+      make_record_handler(call, &AvailabilityReport::tunnels));
 }
 
 void list_changes(const Call& call) {
-  call.services.backend.get_records().query_changes(parse_record_query(call),
+  call.services.backend.get_records().query_changes(parse_record_query(call), get_record_client(call),
                                                     make_record_handler(call, &ChangeList::changes));
 }
 

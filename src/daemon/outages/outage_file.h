@@ -1,6 +1,7 @@
 // The files in which a head-end keeps its outages. docs/records.md describes their format.
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "core/model/units.h"
@@ -12,6 +13,11 @@ inline constexpr std::string_view kHeartbeatFileName = "outages.heartbeat";
 
 // The end of a row that lasts.
 inline constexpr std::int64_t kOpenEnd = INT64_MAX;
+
+struct OutageWriteFailure {
+  std::string message;
+  UnixTime recorded_until;  // On the file's clock. The file is complete at least up to this time.
+};
 
 constexpr std::int64_t to_unix_us(UnixTime time) {
   return time.time_since_epoch().count();

@@ -3,10 +3,10 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
+#include <sqlite3.h>
 
 #include <algorithm>
 
-#include "daemon/outages/outage_file.h"
 #include "daemon/storage/sqlite_connection.h"
 
 namespace pomona {
@@ -50,39 +50,58 @@ bool matches_failure(const RecordQuery& query, const SqliteStatement& row, int l
 }
 
 SqliteConnection begin_snapshot(const OutageSource& source) {
-  SqliteConnection connection(source.data_directory / kOutageFileName);
+  const std::filesystem::path path = source.data_directory / kOutageFileName;
+  if (std::error_code error; !exists(path, error)) {
+    throw SqliteError(SQLITE_CANTOPEN, "the file is missing");
+  }
+  SqliteConnection connection(path);
   connection.execute_script(
       "PRAGMA busy_timeout = 1000; PRAGMA query_only = ON; PRAGMA temp_store = MEMORY; BEGIN");
   return connection;
 }
 
-// Reads one snapshot of the file.
+struct QueryCanceled : std::exception {};
+
+// Reads one snapshot of the file. Its members have the file's time scale: see RecordClock.
 class OutageSnapshot {
  public:
   OutageSnapshot(const OutageSource& source, const RecordQuery& query)
       : source_(source), query_(query), connection_(begin_snapshot(source)) {
-    complete_since_ =
-        std::max(from_unix_us(std::stoll(connection_.query_value("SELECT complete_since FROM progress"))),
-                 source.now - source.max_age);
-    window_ = intersect_intervals({query.from, query.to}, {UnixTime(), source.now});
+    SqliteStatement progress =
+        connection_.prepare_statement("SELECT complete_since, recorded_until, lead FROM progress, clock");
+    if (!progress.read_next_row()) {
+      throw SqliteError(SQLITE_CORRUPT, "the table progress or clock is empty");
+    }
+    lead_ = Duration(progress.get_integer(2));
+    const UnixTime now = to_file_time(source.now);
+    const UnixTime expiry_time = now - source.max_age;
+    complete_since_ = std::max(from_unix_us(progress.get_integer(0)), expiry_time);
+    lost_until_ = complete_since_ == expiry_time ? expiry_time : UnixTime();
+    window_ = intersect_intervals({to_file_time(query.from), to_file_time(query.to)}, {UnixTime(), now});
     unknown_periods_.push_back({UnixTime(), complete_since_});
-    SqliteStatement rows =
-        connection_.prepare_statement("SELECT start, end FROM unknown_periods ORDER BY start");
-    while (rows.read_next_row()) {
+    SqliteStatement rows = connection_.prepare_statement(
+        "SELECT start, end FROM unknown_periods UNION ALL SELECT ?1, ?2 WHERE ?1 < ?2 ORDER BY start");
+    const UnixTime recorded_until = source.write_failure ? std::max(source.write_failure->recorded_until,
+                                                                    from_unix_us(progress.get_integer(1)))
+                                                         : now;
+    for (rows.bind_parameters({to_unix_us(recorded_until), to_unix_us(now)}); read_next_row(rows);) {
       const UnixInterval period = get_row_interval(rows, 0);
+      lost_until_ = period.start == UnixTime() ? std::max(lost_until_, period.end) : lost_until_;
       if (UnixTime& last_end = unknown_periods_.back().end; period.start <= last_end) {
         last_end = std::max(last_end, period.end);
-      } else {
+      } else if (period.end - period.start > Duration(1)) {  // What RecordClock leaves of a reversed step.
         unknown_periods_.push_back(period);
       }
     }
   }
 
   OutagePage read_page() {
-    OutagePage page;
-    UnixTime first_start = UnixTime::max();
+    OutagePage page{.former_neighbors = read_former_neighbors()};
+    // Tunnels may have existed whose rows are lost, or were never written.
+    UnixTime first_start =
+        window_.start < lost_until_ || source_.write_failure ? UnixTime() : UnixTime::max();
     visit_periods([&](std::string_view name, std::string_view customer, UnixInterval period) {
-      if (!query_.customer.empty()) {
+      if (!query_.customer.empty() && period.end >= window_.start && period.start < to_file_time(query_.to)) {
         customer_periods_.emplace(name, CustomerPeriod{std::string(customer), period});
       }
       page.has_tunnel = true;
@@ -92,7 +111,7 @@ class OutageSnapshot {
       const UnixInterval part =
           intersect_intervals(intersect_intervals(period, window_), {first_start, UnixTime::max()});
       if (part.start < part.end) {
-        page.unknown_periods.push_back(part);
+        page.unknown_periods.push_back({to_wall_time(part.start), to_wall_time(part.end)});
       }
     }
     append_outages(page);
@@ -110,34 +129,35 @@ class OutageSnapshot {
       }
       AvailabilityView& view = views[{std::string(name), std::string(customer)}];
       view.service_time += service.end - service.start;
-      for (const UnixInterval& unknown : unknown_periods_) {
-        view.unknown_time += measure_overlap(service, unknown);
-      }
-      view.unknown_time += measure_unverified_time(name, service);
+      view.unknown_time += measure_unknown_time(service) + measure_unverified_time(name, service);
+      view.is_deleted = is_deleted_after(name, period.end);
       const UnixInterval recorded = intersect_intervals(service, {complete_since_, UnixTime::max()});
       for (const UnixInterval outage :
            selects_failures ? selected_outages[std::string(name)] : read_tunnel_outages(name, recorded)) {
         if (outage.end > recorded.start && outage.start < recorded.end) {
-          const Duration downtime = measure_overlap(outage, recorded);
+          const Duration downtime =
+              measure_overlap(outage, recorded) - measure_unknown_time(intersect_intervals(outage, recorded));
           view.downtime += downtime;
           view.longest_outage = std::max(view.longest_outage, downtime);
           ++view.outage_count;
         }
       }
     });
-    AvailabilityReport report{.complete_since = complete_since_};
-    SqliteStatement present =
-        connection_.prepare_statement("SELECT 1 FROM tunnels WHERE name = ? AND end = ?");
+    AvailabilityReport report{.complete_since = to_wall_time(complete_since_),
+                              .former_neighbors = read_former_neighbors()};
     for (auto& [key, view] : views) {
       if (!selects_failures || view.outage_count > 0) {
         std::tie(view.name, view.customer) = key;
         view.head_end = source_.head_end;
-        present.bind_parameters({view.name, kOpenEnd});
-        view.is_deleted = !present.read_next_row();
-        // Outages can overlap after the clock has stepped back.
+        // In a file of 0.3.0, outages overlap after the clock has stepped back.
         view.downtime = std::min(view.downtime, view.service_time);
         view.unknown_time = std::min(view.unknown_time, view.service_time - view.downtime);
         report.tunnels.push_back(std::move(view));
+      } else {
+        report.unlisted_service_ms +=
+            std::chrono::floor<std::chrono::milliseconds>(view.service_time).count();
+        report.unlisted_unknown_ms +=
+            std::chrono::floor<std::chrono::milliseconds>(view.unknown_time).count();
       }
     }
     return report;
@@ -151,16 +171,66 @@ class OutageSnapshot {
     UnixInterval period;
   };
 
-  // Returns the selected customer whom `outage` concerns: `first_customer`, or one who got the tunnel before
-  // its end.
+  [[nodiscard]] UnixTime to_file_time(UnixTime wall) const {
+    return wall > UnixTime::max() - lead_ ? UnixTime::max() : wall + lead_;
+  }
+  [[nodiscard]] UnixTime to_wall_time(UnixTime time) const { return std::max(time - lead_, UnixTime()); }
+
+  bool read_next_row(SqliteStatement& rows) const {
+    if (source_.is_canceled != nullptr && *source_.is_canceled) {
+      throw QueryCanceled();
+    }
+    return rows.read_next_row();
+  }
+
+  [[nodiscard]] Duration measure_unknown_time(UnixInterval interval) const {
+    Duration total{};
+    for (auto period = std::ranges::upper_bound(unknown_periods_, interval.start, {}, &UnixInterval::end);
+         period != unknown_periods_.end() && period->start < interval.end; ++period) {
+      total += measure_overlap(*period, interval);
+    }
+    return total;
+  }
+
+  // `end` is that of a period of `name`. A new customer's period starts at once, and a new tunnel's later.
+  bool is_deleted_after(std::string_view name, UnixTime end) {
+    if (end != UnixTime::max()) {
+      for (later_periods_.bind_parameters({name, to_unix_us(end)});
+           later_periods_.read_next_row() && get_row_interval(later_periods_, 0).start <= end;) {
+        end = get_row_interval(later_periods_, 0).end;
+      }
+    }
+    return end != UnixTime::max();
+  }
+
+  std::vector<FormerNeighbor> read_former_neighbors() {
+    std::vector<FormerNeighbor> neighbors;
+    SqliteStatement rows =
+        connection_.prepare_statement("SELECT name, end FROM neighbors WHERE end > ? AND end < ?");
+    for (rows.bind_parameters({to_unix_us(window_.start), kOpenEnd}); rows.read_next_row();) {
+      neighbors.push_back({std::string(rows.get_bytes(0)), to_wall_time(from_unix_us(rows.get_integer(1)))});
+    }
+    return neighbors;
+  }
+
+  bool is_deleted_at(std::string_view name, UnixTime time) {
+    if (time == UnixTime::max()) {
+      return false;
+    }
+    later_periods_.bind_parameters({name, to_unix_us(time)});
+    return !later_periods_.read_next_row() || get_row_interval(later_periods_, 0).start > time;
+  }
+
+  // Returns the selected customer who had the tunnel during the part of `outage` in the queried time.
   [[nodiscard]] std::optional<std::string_view> find_selected_customer(std::string_view name,
                                                                        std::string_view first_customer,
                                                                        UnixInterval outage) const {
-    if (matches_customer(query_.customer, first_customer)) {
+    if (query_.customer.empty() ||
+        (outage.start >= window_.start && matches_customer(query_.customer, first_customer))) {
       return first_customer;
     }
     for (auto [entry, end] = customer_periods_.equal_range(name); entry != end; ++entry) {
-      if (measure_overlap(outage, entry->second.period) > Duration{}) {
+      if (measure_overlap(intersect_intervals(outage, window_), entry->second.period) > Duration{}) {
         return entry->second.customer;
       }
     }
@@ -171,7 +241,7 @@ class OutageSnapshot {
   std::vector<UnixInterval> read_tunnel_outages(std::string_view name, UnixInterval period) {
     std::vector<UnixInterval> outages;
     tunnel_outages_.bind_parameters({name, to_unix_us(period.start)});
-    while (tunnel_outages_.read_next_row() && get_row_interval(tunnel_outages_, 0).start < period.end) {
+    while (read_next_row(tunnel_outages_) && get_row_interval(tunnel_outages_, 0).start < period.end) {
       outages.push_back(get_row_interval(tunnel_outages_, 0));
     }
     return outages;
@@ -198,7 +268,7 @@ class OutageSnapshot {
     IntervalsByName outages;
     SqliteStatement rows =
         connection_.prepare_statement("SELECT name, start, end, links, srlgs FROM outages WHERE end > ?");
-    for (rows.bind_parameters({to_unix_us(window_.start)}); rows.read_next_row();) {
+    for (rows.bind_parameters({to_unix_us(window_.start)}); read_next_row(rows);) {
       if (matches_failure(query_, rows, 3)) {
         outages[std::string(rows.get_bytes(0))].push_back(get_row_interval(rows, 1));
       }
@@ -206,12 +276,12 @@ class OutageSnapshot {
     return outages;
   }
 
-  // Calls `visit(name, customer, period)` for each period of the selected tunnels.
+  // Calls `visit(name, customer, period)` for each period of the selected tunnels, oldest first for each.
   void visit_periods(const auto& visit) {
     SqliteStatement rows = connection_.prepare_statement(
         query_.name.empty() ? "SELECT name, customer, start, end FROM tunnels WHERE ? IS NOT NULL"
-                            : "SELECT name, customer, start, end FROM tunnels WHERE name = ?");
-    for (rows.bind_parameters({query_.name}); rows.read_next_row();) {
+                            : "SELECT name, customer, start, end FROM tunnels WHERE name = ? ORDER BY end");
+    for (rows.bind_parameters({query_.name}); read_next_row(rows);) {
       if (matches_customer(query_.customer, rows.get_bytes(1))) {
         visit(rows.get_bytes(0), rows.get_bytes(1), get_row_interval(rows, 2));
       }
@@ -230,38 +300,42 @@ class OutageSnapshot {
           fmt::format("cursor: expected the next_cursor of a page, got \"{:.80}\"", query_.cursor));
     }
     SqliteStatement rows = connection_.prepare_statement(
-        fmt::format("SELECT id, name, customer, bandwidth_mbps, start, end, cause, links, srlgs, message "
-                    "FROM outages "
-                    "WHERE end >= ?1 AND end <= ?2 AND (end < ?2 OR id < ?3) AND start < ?4 AND {} "
-                    "ORDER BY end DESC, id DESC",
-                    query_.name.empty() ? "?5 IS NOT NULL" : "name = ?5")
+        fmt::format(
+            "SELECT id, name, customer, bandwidth_mbps, start, end, cause, links, srlgs, message, routers "
+            "FROM outages "
+            "WHERE end >= ?1 AND end <= ?2 AND (end < ?2 OR id < ?3) AND start < ?4 AND {} "
+            "ORDER BY end DESC, id DESC",
+            query_.name.empty() ? "?5 IS NOT NULL" : "name = ?5")
             .c_str());
-    rows.bind_parameters({to_unix_us(std::max(query_.from, complete_since_)), last_end, last_id,
-                          to_unix_us(query_.to), query_.name});
+    rows.bind_parameters({to_unix_us(std::max(to_file_time(query_.from), complete_since_)), last_end, last_id,
+                          to_unix_us(to_file_time(query_.to)), query_.name});
     const std::size_t limit = query_.limit == 0 ? kMaxOutagesPerPage : query_.limit;
-    while (rows.read_next_row()) {
+    while (read_next_row(rows)) {
       const auto customer =
           find_selected_customer(rows.get_bytes(1), rows.get_bytes(2), get_row_interval(rows, 4));
       if (!customer || !matches_failure(query_, rows, 7)) {
         continue;
       }
       if (page.outages.size() == limit) {
-        const OutageView& last = page.outages.back();
-        page.next_cursor = fmt::format("{}.{}", to_unix_us(last.end.value_or(UnixTime::max())), last.id);
+        page.next_cursor = fmt::format("{}.{}", last_end, last_id);
         return;
       }
       const auto [start, end] = get_row_interval(rows, 4);
-      page.outages.push_back({.id = rows.get_integer(0),
+      last_end = to_unix_us(end);
+      last_id = rows.get_integer(0);
+      page.outages.push_back({.id = last_id,
                               .head_end = source_.head_end,
                               .name = std::string(rows.get_bytes(1)),
                               .customer = std::string(*customer),
                               .bandwidth_mbps = rows.get_integer(3),
-                              .start = start,
-                              .end = end == UnixTime::max() ? std::nullopt : std::optional(end),
+                              .start = to_wall_time(start),
+                              .end = end == UnixTime::max() ? std::nullopt : std::optional(to_wall_time(end)),
                               .cause = std::string(rows.get_bytes(6)),
                               .links = split_names(rows.get_bytes(7)),
                               .srlgs = split_names(rows.get_bytes(8)),
-                              .message = std::string(rows.get_bytes(9))});
+                              .routers = split_names(rows.get_bytes(10)),
+                              .message = std::string(rows.get_bytes(9)),
+                              .ends_with_deletion = is_deleted_at(rows.get_bytes(1), end)});
     }
   }
 
@@ -272,7 +346,11 @@ class OutageSnapshot {
       connection_.prepare_statement("SELECT start, end FROM outages WHERE name = ? AND end > ? ORDER BY end");
   SqliteStatement unverified_periods_ =
       connection_.prepare_statement("SELECT start, end FROM unverified_periods WHERE name = ? AND start < ?");
+  SqliteStatement later_periods_ =
+      connection_.prepare_statement("SELECT start, end FROM tunnels WHERE name = ? AND end > ? ORDER BY end");
+  Duration lead_{};
   UnixTime complete_since_;
+  UnixTime lost_until_;  // Rows that ended by then were deleted or lost.
   UnixInterval window_;
   std::vector<UnixInterval> unknown_periods_;  // Disjoint and in order.
   std::multimap<std::string, CustomerPeriod, std::less<>>
@@ -286,10 +364,17 @@ tl::expected<Result, CommandError> read_snapshot(const OutageSource& source, con
     return std::invoke(read, OutageSnapshot(source, query));
   } catch (const std::invalid_argument& error) {
     return make_error(ErrorCode::kInvalidRequest, error.what());
+  } catch (const QueryCanceled&) {
+    return make_error(ErrorCode::kOverloaded, "the query was canceled");
   } catch (const SqliteError& error) {
-    return make_error(
-        ErrorCode::kStorageFailure,
-        fmt::format("cannot read {}: {}", (source.data_directory / kOutageFileName).string(), error.what()));
+    if (error.get_primary_code() == SQLITE_CORRUPT && source.is_corruption_suspected != nullptr) {
+      *source.is_corruption_suspected = true;
+    }
+    return make_error(ErrorCode::kStorageFailure,
+                      source.write_failure
+                          ? source.write_failure->message
+                          : fmt::format("cannot read {}: {}",
+                                        (source.data_directory / kOutageFileName).string(), error.what()));
   }
 }
 

@@ -1,12 +1,11 @@
 #include "daemon/outages/outage_store.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sqlite3.h>
-
-#include "core/model/evidence_limits.h"
-#include "daemon/outages/outage_file.h"
+#include <sys/stat.h>
 
 namespace pomona {
 namespace {
@@ -43,17 +42,27 @@ constexpr const char* kOutageSchema = R"(
   COMMIT;
 )";
 
-// A file of 0.3.0 lacks this table, and 0.3.0 ignores it.
-constexpr const char* kUnverifiedPeriodSchema = R"(
+// A file of 0.3.0 lacks these tables, and 0.3.0 ignores them. An unknown period from 0 marks deleted or lost
+// rows, which 0.3.0 has left only as a gap in the IDs.
+constexpr const char* kAddedOutageSchema = R"(
   BEGIN;
   CREATE TABLE IF NOT EXISTS unverified_periods (
     name BLOB, start INTEGER, router INTEGER, end INTEGER, PRIMARY KEY (name, start, router)) WITHOUT ROWID;
   CREATE INDEX IF NOT EXISTS unverified_periods_by_end ON unverified_periods (end);
+  CREATE TABLE IF NOT EXISTS neighbors (name BLOB PRIMARY KEY, start INTEGER, end INTEGER) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS clock (
+    transaction_count INTEGER, id INTEGER, wall_offset INTEGER, lead INTEGER, reversible_lead INTEGER,
+    gap_start INTEGER, gap_end INTEGER, is_gap_skipped INTEGER);
+  INSERT INTO unknown_periods SELECT 0, complete_since FROM progress WHERE NOT EXISTS (SELECT * FROM clock)
+    AND coalesce((SELECT min(id) FROM outages), (SELECT seq + 1 FROM sqlite_sequence)) > 1;
+  INSERT INTO clock SELECT 0, 0, 0, 0, 0, 0, 0, 0 WHERE NOT EXISTS (SELECT * FROM clock);
   COMMIT;
 )";
 
-// A smaller change of the offset between the clocks may be a preemption between their readings.
-constexpr Duration kMinClockStep = std::chrono::seconds(1);
+// A running router's heartbeat is at most 5 s old. The rest is for the offset of a neighbor's clock.
+constexpr Duration kMaxActivityAfterHeartbeat = std::chrono::milliseconds(5500);
+// A change record has the time of its write's start, which precedes the commit by less than this.
+constexpr Duration kMaxCommitDelay = std::chrono::minutes(1);
 // Each expiry deletes at most one day, so a clock that is briefly years ahead does not erase the history.
 constexpr Duration kExpiryInterval = std::chrono::hours(1);
 constexpr Duration kMaxExpiredTime = std::chrono::days(1);
@@ -76,8 +85,8 @@ std::string_view get_outage_cause_name(ChangeCause cause) {
 OutageStore::OutageStore(std::filesystem::path data_directory, std::uint64_t clock_id)
     : data_directory_(std::move(data_directory)), clock_id_(clock_id) {}
 
-tl::expected<void, std::string> OutageStore::write_batch(const OutageBatch& batch,
-                                                         const OutageLimits& limits) {
+tl::expected<void, OutageWriteFailure> OutageStore::write_batch(const OutageBatch& batch,
+                                                                const OutageLimits& limits) {
   if (session_ || batch.session) {
     try {
       apply_batch(batch, limits);
@@ -86,13 +95,32 @@ tl::expected<void, std::string> OutageStore::write_batch(const OutageBatch& batc
       handle_failure(error, batch);
     }
   }
-  return tl::unexpected(error_);
+  return tl::unexpected(failure_);
+}
+
+void OutageStore::write_presence(Instant now) {
+  try {
+    if (!connection_) {
+      open_files();
+    }
+    std::optional<Heartbeat> stored = heartbeat_file_->read_heartbeat();
+    if (stored) {
+      inherited_alive_until_unix_us_ = inherited_alive_until_unix_us_.value_or(stored->alive_until_unix_us);
+      stored->alive_until_unix_us =
+          query_integer("SELECT lead FROM clock") + to_unix_us(now.wall) +
+          (stored->clock_id == clock_id_ ? stored->clock_offset_us - get_clock_offset_us(now) : 0);
+      heartbeat_file_->write_heartbeat(*stored);
+    }
+  } catch (const std::runtime_error& error) {
+    handle_failure(error, {.now = now});
+  }
 }
 
 void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limits) {
   if (!connection_) {
     open_files();
   }
+  check_files();
   if (batch.session) {
     start_session(*batch.session, batch.now);
   }
@@ -100,9 +128,11 @@ void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limi
   std::ranges::for_each(batch.periods, std::bind_front(&OutageStore::write_period, this));
   std::ranges::for_each(batch.outages, std::bind_front(&OutageStore::write_outage, this));
   write_unverified_periods(batch);
-  Heartbeat next = *heartbeat_;
+  write_neighbors(batch);
+  Heartbeat next = heartbeat_;
   if (batch.recorded_until) {
-    const UnixTime recorded_until = batch.now.wall - (batch.now.monotonic - *batch.recorded_until);
+    const UnixTime recorded_until =
+        clock_.to_file_time(batch.now.wall - (batch.now.monotonic - *batch.recorded_until));
     next.recorded_until_unix_us = std::max(next.recorded_until_unix_us, to_unix_us(recorded_until));
     next.alive_until_unix_us = next.recorded_until_unix_us;
     finish_pass(from_unix_us(next.recorded_until_unix_us));
@@ -122,7 +152,7 @@ void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limi
 
 void OutageStore::handle_failure(const std::exception& error, const OutageBatch& batch) {
   const std::filesystem::path path = data_directory_ / kOutageFileName;
-  error_ = fmt::format("cannot write {}: {}", path.string(), error.what());
+  failure_ = {fmt::format("cannot write {}: {}", path.string(), error.what())};
   session_.reset();
   statements_.clear();
   connection_.reset();
@@ -134,15 +164,16 @@ void OutageStore::handle_failure(const std::exception& error, const OutageBatch&
       std::error_code missing_file;
       std::filesystem::rename(path.string() + suffix, path.string() + ".corrupt" + suffix, missing_file);
     }
-    error_ += fmt::format("; renamed it to {}.corrupt", kOutageFileName);
+    failure_.message += fmt::format("; renamed it to {}.corrupt", kOutageFileName);
   }
   // Otherwise the next start would take the time from the last record for an outage of the head-end.
   if (std::optional<Heartbeat> stored = heartbeat_file_ ? heartbeat_file_->read_heartbeat() : std::nullopt) {
-    stored->alive_until_unix_us = to_unix_us(batch.now.wall);
+    failure_.recorded_until = from_unix_us(stored->recorded_until_unix_us);
+    stored->alive_until_unix_us = to_unix_us(batch.now.wall + clock_.lead);
     try {
       heartbeat_file_->write_heartbeat(*stored);
     } catch (const std::system_error& heartbeat_error) {
-      error_ += fmt::format("; {}", heartbeat_error.what());
+      failure_.message += fmt::format("; {}", heartbeat_error.what());
     }
   }
 }
@@ -164,7 +195,33 @@ void OutageStore::open_files() {
         fmt::format("its format version is {}, and this program supports {}; upgrade pomonad", version,
                     kOutageFormatVersion));
   }
-  connection_->execute_script(kUnverifiedPeriodSchema);
+  connection_->execute_script(kAddedOutageSchema);
+  if (query_integer("SELECT 1 FROM pragma_table_info('outages') WHERE name = 'routers'") == 0) {
+    connection_->execute_script("ALTER TABLE outages ADD COLUMN routers BLOB");
+  }
+  file_inodes_ = read_file_inodes();
+}
+
+std::vector<std::uint64_t> OutageStore::read_file_inodes() const {
+  const std::string path = resolve_database_path(data_directory_ / kOutageFileName);
+  std::vector<std::uint64_t> inodes;
+  for (const std::string& file :
+       {path, path + "-wal", path + "-shm", (data_directory_ / kHeartbeatFileName).string()}) {
+    struct stat status{};
+    inodes.push_back(::stat(file.c_str(), &status) == 0 ? status.st_ino : 0);
+  }
+  return inodes;
+}
+
+void OutageStore::check_files() {
+  if (read_file_inodes() != file_inodes_) {
+    throw std::runtime_error("it, its log or its heartbeat was deleted or replaced");
+  }
+  if (std::exchange(needs_integrity_check_, false) &&
+      (connection_->query_value("PRAGMA integrity_check(1)") != "ok" ||
+       query_integer("SELECT count(*) FROM progress, clock") != 1)) {
+    throw SqliteError(SQLITE_CORRUPT, "a query has found it corrupt");
+  }
 }
 
 void OutageStore::run_sql(const char* sql, std::initializer_list<SqliteStatement::Parameter> parameters) {
@@ -185,43 +242,89 @@ std::int64_t OutageStore::query_integer(const char* sql,
   return statement.read_next_row() ? statement.get_integer(0) : 0;
 }
 
-void OutageStore::start_session(const OutageSession& session, Instant now) {
-  session_.emplace();
-  const std::int64_t start = to_unix_us(session.start);
-  const std::int64_t transaction_count = query_integer("SELECT transaction_count FROM progress");
-  const std::int64_t last_transaction_time = query_integer("SELECT recorded_until FROM progress");
-  heartbeat_ = heartbeat_file_->read_heartbeat();
+bool OutageStore::load_progress() {
+  SqliteStatement row = connection_->prepare_statement(
+      "SELECT progress.transaction_count, recorded_until, clock.transaction_count, id, wall_offset, lead, "
+      "reversible_lead, gap_start, gap_end, is_gap_skipped FROM progress, clock");
+  if (!row.read_next_row()) {
+    throw SqliteError(SQLITE_CORRUPT, "the table progress or clock is empty");
+  }
+  clock_ = {Duration(row.get_integer(5)),
+            Duration(row.get_integer(6)),
+            {from_unix_us(row.get_integer(7)), from_unix_us(row.get_integer(8))},
+            row.get_integer(9) != 0};
+  const std::int64_t transaction_count = row.get_integer(0);
+  const std::optional<Heartbeat> stored = heartbeat_file_->read_heartbeat();
   // A heartbeat that is ahead of the file belongs to another one, or to a later state of it.
   const bool has_heartbeat =
-      heartbeat_ && transaction_count > 0 && heartbeat_->transaction_count <= transaction_count;
-  if (!has_heartbeat) {
-    heartbeat_.emplace();
+      stored && transaction_count > 0 && stored->transaction_count <= transaction_count;
+  heartbeat_ = has_heartbeat ? *stored : Heartbeat();
+  if (const auto inherited = std::exchange(inherited_alive_until_unix_us_, std::nullopt);
+      inherited && has_heartbeat) {
+    heartbeat_.alive_until_unix_us = *inherited;
   }
-  Heartbeat& heartbeat = *heartbeat_;
-  if (std::exchange(heartbeat.transaction_count, transaction_count) != transaction_count) {
-    heartbeat.recorded_until_unix_us = last_transaction_time;
+  // The file has followed a step that the heartbeat lacks.
+  if (row.get_integer(2) > heartbeat_.transaction_count) {
+    heartbeat_.clock_id = static_cast<std::uint64_t>(row.get_integer(3));
+    heartbeat_.clock_offset_us = row.get_integer(4);
   }
-  if (!has_heartbeat || std::exchange(heartbeat.clock_id, clock_id_) != clock_id_) {
-    heartbeat.clock_id = clock_id_;
-    heartbeat.clock_offset_us = get_clock_offset_us(now);
+  if (std::exchange(heartbeat_.transaction_count, transaction_count) != transaction_count) {
+    heartbeat_.recorded_until_unix_us = row.get_integer(1);
   }
-  follow_clock(now);
-  const std::int64_t recorded_until = heartbeat.recorded_until_unix_us;
-  std::int64_t down_since = has_heartbeat && !session.follows_gap
-                                ? std::max(recorded_until, heartbeat.alive_until_unix_us)
-                                : std::max(recorded_until, start);
-  if (transaction_count == 0) {
-    run_sql("UPDATE progress SET complete_since = ?", {start});
+  return has_heartbeat;
+}
+
+UnixTime OutageStore::find_last_record_time(const OutageSession& session) {
+  const UnixTime recorded_until = from_unix_us(heartbeat_.recorded_until_unix_us);
+  // A later time comes from a wrong clock.
+  const UnixTime limit =
+      heartbeat_.transaction_count == 0
+          ? UnixTime::max()
+          : std::max(session.start + clock_.lead, recorded_until + kMaxActivityAfterHeartbeat);
+  UnixTime last_time = recorded_until;
+  const auto add_time = [&](UnixTime time) {
+    last_time = time < limit ? std::max(last_time, time) : last_time;
+  };
+  add_time(from_unix_us(heartbeat_.alive_until_unix_us));
+  add_time(from_unix_us(query_integer("SELECT max(end) FROM outages WHERE end < ?", {kOpenEnd})));
+  for (const TunnelPeriodUpdate& period : session.saved_periods) {
+    add_time(period.time + clock_.lead);
+  }
+  return last_time;
+}
+
+void OutageStore::start_session(const OutageSession& session, Instant now) {
+  session_.emplace();
+  const bool has_heartbeat = load_progress();
+  const Duration previous_lead = clock_.lead;
+  if (std::exchange(heartbeat_.clock_id, clock_id_) != clock_id_) {
+    heartbeat_.clock_offset_us = get_clock_offset_us(now);
+    apply_correction(clock_.follow_boot(session.start, find_last_record_time(session)));
+  }
+  // The file follows a step since its last record only after this.
+  const UnixTime start = clock_.to_file_time(session.start - measure_clock_step(now));
+  const UnixTime recorded_until = from_unix_us(heartbeat_.recorded_until_unix_us);
+  const UnixTime alive_until = std::min(from_unix_us(heartbeat_.alive_until_unix_us), start);
+  // A router that was active long after its last heartbeat has a disk that was rolled back, or that hung.
+  const bool is_complete = has_heartbeat && !session.follows_gap &&
+                           session.last_activity_time + previous_lead <=
+                               std::max(recorded_until, alive_until) + kMaxActivityAfterHeartbeat;
+  const UnixTime down_since = std::max(recorded_until, is_complete ? alive_until : start);
+  if (heartbeat_.transaction_count == 0) {
+    run_sql("UPDATE progress SET complete_since = ?", {to_unix_us(start)});
+    if (session.follows_gap || heartbeat_file_->read_heartbeat()) {
+      add_unknown_period(UnixTime(), start);
+    }
   } else if (down_since > recorded_until) {
     add_unknown_period(recorded_until, down_since);
-    run_sql("UPDATE outages SET end = max(start, ?) WHERE end = ?", {recorded_until, kOpenEnd});
+    run_sql("UPDATE outages SET end = max(start, ?) WHERE end = ?", {to_unix_us(recorded_until), kOpenEnd});
   }
-  if (down_since > to_unix_us(now.wall)) {
-    overtaken_unix_us_ = std::exchange(down_since, start - kMaxEvidenceAge.count());
-  }
-  heartbeat.recorded_until_unix_us = heartbeat.alive_until_unix_us = down_since;
-  session_->loaded_since = from_unix_us(std::min(recorded_until, down_since));
-  session_->down_since = from_unix_us(down_since);
+  heartbeat_.recorded_until_unix_us = heartbeat_.alive_until_unix_us = to_unix_us(down_since);
+  session_->start = start;
+  session_->loaded_since = recorded_until;
+  session_->down_since = down_since;
+  std::ranges::for_each(session.saved_periods,
+                        std::bind_front(&OutageStore::replay_saved_period, this, previous_lead));
 
   SqliteStatement periods =
       connection_->prepare_statement("SELECT name, id, customer FROM tunnels WHERE end = ?");
@@ -235,27 +338,89 @@ void OutageStore::start_session(const OutageSession& session, Instant now) {
   }
 }
 
-void OutageStore::add_unknown_period(std::int64_t start_unix_us, std::int64_t end_unix_us) {
-  run_sql("INSERT INTO unknown_periods VALUES (?, ?)", {start_unix_us, end_unix_us});
-}
-
-// A step relabels the present, and skips no time. So what lasts moves with the clock, and keeps its length.
-void OutageStore::follow_clock(Instant now) {
-  const Duration step(get_clock_offset_us(now) - heartbeat_->clock_offset_us);
-  if (std::chrono::abs(step) < kMinClockStep) {
+// The change records survive a crash and the loss of the disk, so they supply the periods that the file
+// lacks.
+void OutageStore::replay_saved_period(Duration lead, const TunnelPeriodUpdate& period) {
+  using Kind = TunnelPeriodUpdate::Kind;
+  const UnixTime time = period.time + lead;
+  if (time < session_->loaded_since - kMaxCommitDelay || time > session_->start) {
     return;
   }
-  heartbeat_->clock_offset_us += step.count();
-  heartbeat_->recorded_until_unix_us += step.count();
-  heartbeat_->alive_until_unix_us += step.count();
-  session_->loaded_since += session_->loaded_since == UnixTime() ? Duration() : step;
-  session_->down_since += step;
-  for (auto& [number, outage] : session_->outages) {
-    outage.start += step;
+  const std::int64_t last_change = query_integer(
+      "SELECT CASE end WHEN ? THEN start ELSE end END FROM tunnels WHERE name = ? ORDER BY end DESC LIMIT 1",
+      {kOpenEnd, period.name});
+  const bool is_open =
+      query_integer("SELECT 1 FROM tunnels WHERE name = ? AND end = ?", {period.name, kOpenEnd}) != 0;
+  const bool is_stored =
+      period.kind == Kind::kLoaded ? last_change != 0 || is_open
+      : period.kind == Kind::kEnded
+          ? !is_open
+          : query_integer("SELECT 1 FROM tunnels WHERE name = ? AND end = ? AND customer = ?",
+                          {period.name, kOpenEnd, period.customer}) != 0;
+  if (is_stored || to_unix_us(time) < last_change) {
+    return;
   }
-  run_sql("UPDATE outages SET start = start + ? WHERE end = ?", {step.count(), kOpenEnd});
-  if (overtaken_unix_us_ && *overtaken_unix_us_ < to_unix_us(now.wall)) {
-    add_unknown_period(*std::exchange(overtaken_unix_us_, std::nullopt), to_unix_us(now.wall));
+  const std::int64_t start =
+      to_unix_us(period.kind == Kind::kLoaded ? std::min(session_->loaded_since, time) : time);
+  run_sql("UPDATE tunnels SET end = ? WHERE name = ? AND end = ?", {start, period.name, kOpenEnd});
+  if (period.kind != Kind::kEnded) {
+    run_sql("INSERT INTO tunnels VALUES (NULL, ?, ?, ?, ?)", {period.name, period.customer, start, kOpenEnd});
+  }
+  // The head-end ran until the change, and the tunnel's state since the last heartbeat is lost.
+  if (is_open && time > session_->down_since) {
+    write_unverified_period({.name = period.name, .start = session_->down_since, .end = time});
+  }
+  session_->replayed_names.insert(period.name);
+}
+
+void OutageStore::add_unknown_period(UnixTime start, UnixTime end) {
+  run_sql("INSERT INTO unknown_periods VALUES (?, ?)", {to_unix_us(start), to_unix_us(end)});
+}
+
+Duration OutageStore::measure_clock_step(Instant now) const {
+  const Duration step(get_clock_offset_us(now) - heartbeat_.clock_offset_us);
+  return std::chrono::abs(step) < kMinClockStep ? Duration{} : step;
+}
+
+void OutageStore::follow_clock(Instant now) {
+  if (const Duration step = measure_clock_step(now); step != Duration{}) {
+    heartbeat_.clock_offset_us += step.count();
+    apply_correction(clock_.follow_step(now.wall, step));
+  }
+}
+
+void OutageStore::apply_correction(const TimeCorrection& correction) {
+  run_sql(
+      "UPDATE clock SET (transaction_count, id, wall_offset, lead, reversible_lead, gap_start, gap_end, "
+      "is_gap_skipped) = (?, ?, ?, ?, ?, ?, ?, ?)",
+      {heartbeat_.transaction_count + 1, static_cast<std::int64_t>(clock_id_), heartbeat_.clock_offset_us,
+       clock_.lead.count(), clock_.reversible_lead.count(), to_unix_us(clock_.gap.start),
+       to_unix_us(clock_.gap.end), std::int64_t{clock_.is_gap_skipped ? 1 : 0}});
+  if (correction.skipped) {
+    add_unknown_period(correction.skipped->start, correction.skipped->end);
+  }
+  if (correction.shift == Duration{}) {
+    return;
+  }
+  const auto move_column = [&](std::string_view column) {
+    return fmt::format(
+        "{0} = CASE WHEN {0} = {3} THEN {0} WHEN {0} >= {1} THEN {0} + {2} ELSE min({0}, {1} + {2} - 1) END",
+        column, to_unix_us(correction.pivot), correction.shift.count(), kOpenEnd);
+  };
+  for (const char* table : {"tunnels", "outages", "unknown_periods", "unverified_periods", "neighbors"}) {
+    connection_->execute_script(fmt::format(
+        "UPDATE OR REPLACE {} SET {}, {} WHERE end >= {}", table, move_column("start"), move_column("end"),
+        to_unix_us(correction.pivot + std::min(correction.shift, Duration{}))));
+  }
+  connection_->execute_script("UPDATE progress SET " + move_column("complete_since"));
+  for (std::int64_t* time : {&heartbeat_.recorded_until_unix_us, &heartbeat_.alive_until_unix_us}) {
+    *time = to_unix_us(correction.apply_to(from_unix_us(*time)));
+  }
+  for (UnixTime* time : {&session_->start, &session_->loaded_since, &session_->down_since}) {
+    *time = correction.apply_to(*time);
+  }
+  for (auto& [number, outage] : session_->outages) {
+    outage.start = correction.apply_to(outage.start);
   }
 }
 
@@ -266,7 +431,10 @@ void OutageStore::write_period(const TunnelPeriodUpdate& period) {
   if (is_loaded && inherited && inherited.mapped().customer == period.customer) {
     return;
   }
-  const std::int64_t start = to_unix_us(is_loaded ? session_->loaded_since : period.time);
+  // A rolled-back disk has loaded what the change records have since replaced.
+  const UnixTime load_time =
+      session_->replayed_names.contains(period.name) ? session_->start : session_->loaded_since;
+  const std::int64_t start = to_unix_us(is_loaded ? load_time : clock_.to_file_time(period.time));
   run_sql("UPDATE tunnels SET end = max(start, ?) WHERE name = ? AND end = ?",
           {inherited && !is_loaded ? to_unix_us(session_->down_since) : start, period.name, kOpenEnd});
   if (period.kind != Kind::kEnded) {
@@ -285,21 +453,48 @@ void OutageStore::write_outage(const OutageUpdate& update) {
     session_->outages.erase(entry);
     return;
   }
-  outage.start = update.precedes_session ? outage.start : update.start;
-  const std::int64_t end = update.end ? to_unix_us(std::max(*update.end, outage.start)) : kOpenEnd;
+  // The head-end has returned, and has found a link of the tunnel's path down.
+  if (update.follows_start && !outage.is_inherited && outage.start < session_->start) {
+    run_sql("UPDATE outages SET end = ?, cause = ? WHERE id = ?",
+            {to_unix_us(session_->start), get_outage_cause_name(ChangeCause::kStart), outage.id});
+    count_outage(outage, session_->start);
+    outage = {.id = insert_outage_row(update, session_->start), .start = session_->start};
+  }
+  outage.start =
+      update.precedes_session || outage.is_settled ? outage.start : clock_.to_file_time(update.start);
+  const std::optional<UnixTime> end_time =
+      update.end ? std::optional(std::max(clock_.to_file_time(*update.end), outage.start)) : std::nullopt;
+  const std::int64_t end = to_unix_us(end_time.value_or(UnixTime::max()));
   if (outage.is_inherited) {
     run_sql("UPDATE outages SET end = max(start, ?) WHERE id = ?", {end, outage.id});
   } else {
     run_sql(
-        "UPDATE outages SET start = ?, end = ?, cause = ?, links = ?, srlgs = ?, message = ? WHERE id = ?",
+        "UPDATE outages SET start = ?, end = ?, cause = ?, links = ?, srlgs = ?, routers = ?, message = ? "
+        "WHERE id = ?",
         {to_unix_us(outage.start), end, get_outage_cause_name(update.cause), absl::StrJoin(update.links, ","),
-         absl::StrJoin(update.srlgs, ","), update.message, outage.id});
+         absl::StrJoin(update.srlgs, ","), absl::StrJoin(update.routers, ","), update.message, outage.id});
   }
   if (update.is_settled) {
-    count_outage(outage, update.end.value_or(outage.start));
+    if (!std::exchange(outage.is_settled, true) && update.continues_previous && !update.precedes_session) {
+      merge_previous_outage(outage, update);
+    }
+    count_outage(outage, end_time.value_or(outage.start));
     if (update.end) {
       session_->outages.erase(entry);
     }
+  }
+}
+
+// A retired router takes its records along, so a report learns of it only from its former neighbors.
+void OutageStore::write_neighbors(const OutageBatch& batch) {
+  if (std::exchange(session_->neighbors, batch.neighbors) == batch.neighbors) {
+    return;
+  }
+  const std::int64_t now = to_unix_us(clock_.to_file_time(batch.now.wall));
+  run_sql("UPDATE neighbors SET end = ? WHERE end = ?", {now, kOpenEnd});
+  for (const std::string& name : batch.neighbors) {
+    run_sql("INSERT INTO neighbors VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET end = ?3",
+            {name, now, kOpenEnd});
   }
 }
 
@@ -307,25 +502,36 @@ void OutageStore::write_unverified_periods(const OutageBatch& batch) {
   if (batch.ends_unverified_periods &&
       query_integer("SELECT 1 FROM unverified_periods WHERE end = ?", {kOpenEnd}) != 0) {
     run_sql("UPDATE unverified_periods SET end = max(start, ?) WHERE end = ?",
-            {to_unix_us(batch.now.wall), kOpenEnd});
+            {to_unix_us(clock_.to_file_time(batch.now.wall)), kOpenEnd});
   }
-  for (const UnverifiedPeriod& period : batch.unverified_periods) {
-    run_sql("INSERT OR REPLACE INTO unverified_periods VALUES (?, ?, ?, ?)",
-            {period.name, to_unix_us(period.start), static_cast<std::int64_t>(to_integer(period.router)),
-             to_unix_us(period.end)});
+  for (UnverifiedPeriod period : batch.unverified_periods) {
+    period.start = clock_.to_file_time(std::min({period.start, period.end, batch.now.wall}));
+    period.end = clock_.to_file_time(period.end);
+    // A step of the clock may have moved the start of the period's earlier row.
+    run_sql(
+        "UPDATE unverified_periods SET end = ?1 WHERE name = ?2 AND router = ?3 AND end = ?4 AND start <= ?1",
+        {to_unix_us(period.end), period.name, static_cast<std::int64_t>(to_integer(period.router)),
+         kOpenEnd});
+    write_unverified_period(period);
   }
+}
+
+void OutageStore::write_unverified_period(const UnverifiedPeriod& period) {
+  run_sql("INSERT OR REPLACE INTO unverified_periods VALUES (?, ?, ?, ?)",
+          {period.name, to_unix_us(period.start), static_cast<std::int64_t>(to_integer(period.router)),
+           to_unix_us(period.end)});
 }
 
 // A tunnel that was down when the last session ended stays in that outage.
 OutageStore::OpenOutage OutageStore::insert_outage(const OutageUpdate& update) {
-  OpenOutage outage{.start = update.start};
+  OpenOutage outage{.start = clock_.to_file_time(update.start)};
   if (update.precedes_session) {
     outage.start = session_->down_since;
     if (const auto inherited = session_->inherited_outages.extract(update.name)) {
       return {.id = inherited.mapped(), .start = outage.start, .is_inherited = true};
     }
     // The file is ahead of its heartbeat by up to kMaxEvidenceAge.
-    const std::int64_t limit = to_unix_us(update.start);
+    const std::int64_t limit = to_unix_us(clock_.to_file_time(update.start));
     outage.start =
         std::max({outage.start,
                   from_unix_us(query_integer("SELECT max(end) FROM outages WHERE name = ? AND end <= ?",
@@ -333,11 +539,41 @@ OutageStore::OpenOutage OutageStore::insert_outage(const OutageUpdate& update) {
                   from_unix_us(query_integer("SELECT max(start) FROM tunnels WHERE name = ? AND start <= ?",
                                              {update.name, limit}))});
   }
-  run_sql("INSERT INTO outages (name, customer, bandwidth_mbps, start, end) VALUES (?, ?, ?, ?, ?)",
-          {update.name, update.customer, update.bandwidth_mbps, to_unix_us(outage.start),
-           update.end ? to_unix_us(*update.end) : kOpenEnd});
-  outage.id = connection_->get_last_row_id();
+  outage.id = insert_outage_row(update, outage.start);
   return outage;
+}
+
+std::int64_t OutageStore::insert_outage_row(const OutageUpdate& update, UnixTime start) {
+  run_sql("INSERT INTO outages (name, customer, bandwidth_mbps, start, end) VALUES (?, ?, ?, ?, ?)",
+          {update.name, update.customer, update.bandwidth_mbps, to_unix_us(start),
+           to_unix_us(clock_.to_file_time(update.end.value_or(UnixTime::max())))});
+  return connection_->get_last_row_id();
+}
+
+void OutageStore::merge_previous_outage(OpenOutage& outage, const OutageUpdate& update) {
+  // The two times come from different readings of the clocks.
+  constexpr Duration kTolerance = std::chrono::milliseconds(2);
+  SqliteStatement previous = connection_->prepare_statement(
+      "SELECT id, start, links, srlgs FROM outages WHERE name = ? AND end BETWEEN ? AND ? AND id < ? AND "
+      "cause = ? "
+      "ORDER BY id DESC");
+  previous.bind_parameters({update.name, to_unix_us(outage.start - kTolerance),
+                            to_unix_us(outage.start + kTolerance), outage.id,
+                            get_outage_cause_name(update.cause)});
+  if (!previous.read_next_row()) {
+    return;
+  }
+  const auto join_names = [&](int column, const std::vector<std::string>& added) {
+    std::set<std::string> names =
+        absl::StrSplit(std::string(previous.get_bytes(column)), ',', absl::SkipEmpty());
+    names.insert(added.begin(), added.end());
+    return absl::StrJoin(names, ",");
+  };
+  const std::int64_t previous_id = previous.get_integer(0);
+  run_sql("UPDATE outages SET start = ?, links = ?, srlgs = ? WHERE id = ?",
+          {previous.get_integer(1), join_names(2, update.links), join_names(3, update.srlgs), outage.id});
+  run_sql("DELETE FROM outages WHERE id = ?", {previous_id});
+  outage.is_inherited = true;
 }
 
 void OutageStore::count_outage(OpenOutage& outage, UnixTime until) {
@@ -371,8 +607,9 @@ void OutageStore::enforce_limits(Instant now, const OutageLimits& limits) {
   if (now.monotonic >= next_expiry_time_) {
     next_expiry_time_ = now.monotonic + kExpiryInterval;
     const UnixTime complete_since = from_unix_us(query_integer("SELECT complete_since FROM progress"));
-    if (complete_since < now.wall - limits.max_age) {
-      delete_records(to_unix_us(std::min(now.wall - limits.max_age, complete_since + kMaxExpiredTime)));
+    const UnixTime expiry_time = now.wall + clock_.lead - limits.max_age;
+    if (complete_since < expiry_time) {
+      delete_records(to_unix_us(std::min(expiry_time, complete_since + kMaxExpiredTime)));
     }
   }
   const auto read_used_bytes = [this] {
@@ -401,6 +638,7 @@ void OutageStore::delete_records(std::int64_t until_unix_us) {
   for (const char* sql :
        {"DELETE FROM outages WHERE end <= ?", "DELETE FROM tunnels WHERE end <= ?",
         "DELETE FROM unknown_periods WHERE end <= ?", "DELETE FROM unverified_periods WHERE end <= ?",
+        "DELETE FROM neighbors WHERE end <= ?", "INSERT INTO unknown_periods VALUES (0, ?)",
         "UPDATE progress SET complete_since = max(complete_since, ?)"}) {
     run_sql(sql, {until_unix_us});
   }

@@ -3,10 +3,13 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <tl/expected.hpp>
 
 #include "core/model/outage_batch.h"
 #include "daemon/outages/heartbeat_file.h"
+#include "daemon/outages/outage_file.h"
+#include "daemon/outages/record_clock.h"
 #include "daemon/storage/sqlite_connection.h"
 
 namespace pomona {
@@ -22,14 +25,19 @@ struct OutageTotals {
   Duration outage_time{};
 };
 
-// One thread at a time may use it. It opens its files at the first batch, and replaces a corrupt outage file.
+// One thread at a time may use it. It opens its files at the first batch, and replaces an outage file that is
+// corrupt or deleted. Its members have the file's time scale: see RecordClock.
 class OutageStore {
  public:
   // `clock_id` is equal for the processes whose monotonic clocks are.
   OutageStore(std::filesystem::path data_directory, std::uint64_t clock_id);
 
   // After a failure, each batch fails until one starts a session. The time between is recorded as unknown.
-  tl::expected<void, std::string> write_batch(const OutageBatch& batch, const OutageLimits& limits);
+  tl::expected<void, OutageWriteFailure> write_batch(const OutageBatch& batch, const OutageLimits& limits);
+  // The router runs but has no batch. If it stops before it has one, the time up to `now` is unknown.
+  void write_presence(Instant now);
+  // The next batch checks the whole file first.
+  void schedule_integrity_check() { needs_integrity_check_ = true; }
   [[nodiscard]] const OutageTotals& get_totals() const { return totals_; }
 
  private:
@@ -39,6 +47,7 @@ class OutageStore {
     UnixTime start;  // Of the part that `totals_` counts.
     std::optional<Duration> counted_time;
     bool is_inherited = false;
+    bool is_settled = false;
   };
 
   // A row that an earlier session has left open, and that this one has not mentioned yet.
@@ -51,6 +60,9 @@ class OutageStore {
     UnixTime loaded_since;  // The start of the period of a loaded tunnel that the file lacks.
     UnixTime down_since;    // The start of the outages that precede the session.
     std::map<std::string, InheritedPeriod> inherited_periods;
+    std::set<std::string> replayed_names;            // Of the tunnels whose change records the file lacked.
+    std::optional<std::set<std::string>> neighbors;  // As stored.
+    UnixTime start;
     std::map<std::string, std::int64_t> inherited_outages;
     std::map<std::uint64_t, OpenOutage> outages;  // By OutageUpdate::number.
   };
@@ -58,19 +70,33 @@ class OutageStore {
   void apply_batch(const OutageBatch& batch, const OutageLimits& limits);
   void handle_failure(const std::exception& error, const OutageBatch& batch);
   void open_files();
+  [[nodiscard]] std::vector<std::uint64_t> read_file_inodes() const;
+  void check_files();
   // Opens a transaction unless one is open. `sql` is a string literal.
   void run_sql(const char* sql, std::initializer_list<SqliteStatement::Parameter> parameters);
   // Returns the first column of the first row, or 0.
   std::int64_t query_integer(const char* sql,
                              std::initializer_list<SqliteStatement::Parameter> parameters = {});
 
+  // Sets `heartbeat_` and `clock_`. Returns whether the heartbeat belongs to the file.
+  bool load_progress();
   void start_session(const OutageSession& session, Instant now);
-  void add_unknown_period(std::int64_t start_unix_us, std::int64_t end_unix_us);
+  // Returns the latest time that the file has or will get from before the machine's start.
+  UnixTime find_last_record_time(const OutageSession& session);
+  // `lead` is the clock's at the time of the change.
+  void replay_saved_period(Duration lead, const TunnelPeriodUpdate& period);
+  void add_unknown_period(UnixTime start, UnixTime end);
+  [[nodiscard]] Duration measure_clock_step(Instant now) const;
   void follow_clock(Instant now);
+  void apply_correction(const TimeCorrection& correction);
   void write_period(const TunnelPeriodUpdate& period);
   void write_outage(const OutageUpdate& update);
+  void write_neighbors(const OutageBatch& batch);
   void write_unverified_periods(const OutageBatch& batch);
+  void write_unverified_period(const UnverifiedPeriod& period);
   OpenOutage insert_outage(const OutageUpdate& update);
+  std::int64_t insert_outage_row(const OutageUpdate& update, UnixTime start);
+  void merge_previous_outage(OpenOutage& outage, const OutageUpdate& update);
   void count_outage(OpenOutage& outage, UnixTime until);
   void finish_pass(UnixTime recorded_until);
   void enforce_limits(Instant now, const OutageLimits& limits);
@@ -79,15 +105,17 @@ class OutageStore {
   std::filesystem::path data_directory_;
   std::uint64_t clock_id_;
   std::optional<HeartbeatFile> heartbeat_file_;
-  std::optional<Heartbeat> heartbeat_;
+  Heartbeat heartbeat_;
+  RecordClock clock_;
+  // The heartbeat's `alive_until_unix_us` from before this process stored its presence.
+  std::optional<std::int64_t> inherited_alive_until_unix_us_;
+  std::vector<std::uint64_t> file_inodes_;  // Of the open files.
+  bool needs_integrity_check_ = false;
   std::optional<SqliteConnection> connection_;
   std::map<const char*, SqliteStatement> statements_;  // By the address of their text.
   bool has_transaction_ = false;
   std::optional<Session> session_;
-  std::string error_;  // Why there is no session.
-  // The last record, if the clock was behind it at the start. The time from then is unknown once it has
-  // caught up.
-  std::optional<std::int64_t> overtaken_unix_us_;
+  OutageWriteFailure failure_;  // Why there is no session.
   TimePoint next_expiry_time_;
   OutageTotals totals_;
 };

@@ -59,6 +59,7 @@ RecordService::RecordService(boost::asio::io_context& io, RouterHost& host, cons
     : host_(host),
       config_(config),
       log_(log),
+      presence_time_(read_monotonic_clock() + kMaxHeartbeatAge - kUnreadyRetryInterval),
       store_(config.data_directory, identify_monotonic_clock()),
       reader_(io) {}
 
@@ -73,6 +74,11 @@ RecordService::~RecordService() {
   if (writer_) {
     writer_->join();
   }
+}
+
+bool RecordService::is_pass_requested() const {
+  return !waiting_queries_.empty() ||
+         std::max(flush_time_, host_.get_router().get_last_outage_time()) > pass_start_;
 }
 
 TimePoint RecordService::get_next_deadline() const {
@@ -124,6 +130,7 @@ std::optional<CommandError> RecordService::submit_next_batch(bool is_last) {
   auto batch = is_last ? take_batch(host_.get_router()) : host_.run_query(take_batch);
   if (!batch) {
     is_pass_running_ = false;
+    submit_presence();
     return batch.error();
   }
   if (!std::exchange(is_pass_running_, !batch->recorded_until)) {
@@ -142,31 +149,59 @@ std::optional<CommandError> RecordService::submit_next_batch(bool is_last) {
   if (!is_pass_running_) {
     answer_queries(result->get_future());
   }
-  if (!writer_) {
-    writer_ = std::make_unique<boost::asio::thread_pool>(1);
-  }
-  ++writer_state_.batch_count;
-  OutageSource source{config_.data_directory, config_.settings.name, batch->now.wall, limits.max_age};
-  boost::asio::post(*writer_, [this, result, limits, source = std::move(source), batch = std::move(*batch)] {
-    result->set_value(write_batch(batch, limits).map([&] { return source; }));
-    --writer_state_.batch_count;
+  ChangeSegments changes =
+      batch->session ? host_.get_router().get_change_segments().value_or(ChangeSegments()) : ChangeSegments();
+  OutageSource source{.data_directory = config_.data_directory,
+                      .head_end = config_.settings.name,
+                      .now = batch->now.wall,
+                      .max_age = limits.max_age,
+                      .is_corruption_suspected = &writer_state_.is_corruption_suspected};
+  submit_write([this, result, limits, source = std::move(source), batch = std::move(*batch),
+                changes = std::move(changes)]() mutable {
+    if (batch.session) {
+      add_saved_changes(batch, changes);
+    }
+    result->set_value(write_batch(batch, limits, std::move(source)));
   });
   return std::nullopt;
 }
 
-tl::expected<void, CommandError> RecordService::write_batch(const OutageBatch& batch,
-                                                            const OutageLimits& limits) {
+// A router that is not ready signals its tunnels, so the next start must not take this run for an outage.
+void RecordService::submit_presence() {
+  const Instant now{read_monotonic_clock(), read_wall_clock()};
+  if (now.monotonic >= presence_time_) {
+    presence_time_ = now.monotonic + kMaxHeartbeatAge - kUnreadyRetryInterval;
+    submit_write([this, now] { store_.write_presence(now); });
+  }
+}
+
+void RecordService::submit_write(std::function<void()> write) {
+  if (!writer_) {
+    writer_ = std::make_unique<boost::asio::thread_pool>(1);
+  }
+  ++writer_state_.batch_count;
+  boost::asio::post(*writer_, [this, write = std::move(write)] {
+    write();
+    --writer_state_.batch_count;
+  });
+}
+
+OutageSource RecordService::write_batch(const OutageBatch& batch, const OutageLimits& limits,
+                                        OutageSource source) {
+  if (writer_state_.is_corruption_suspected.exchange(false)) {
+    store_.schedule_integrity_check();
+  }
   const auto written = store_.write_batch(batch, limits);
   writer_state_.outage_count = store_.get_totals().outage_count;
   writer_state_.outage_us = store_.get_totals().outage_time.count();
-  if (written) {
-    return {};
+  if (!written) {
+    const std::scoped_lock lock(writer_state_.mutex);
+    writer_state_.last_error = written.error().message;
+    ++writer_state_.failure_count;
+    writer_state_.has_failed = true;
+    source.write_failure = written.error();
   }
-  const std::scoped_lock lock(writer_state_.mutex);
-  writer_state_.last_error = written.error();
-  ++writer_state_.failure_count;
-  writer_state_.has_failed = true;
-  return make_error(ErrorCode::kStorageFailure, written.error());
+  return source;
 }
 
 void RecordService::add_counters(Counters& counters) const {
@@ -175,61 +210,64 @@ void RecordService::add_counters(Counters& counters) const {
                    {"outage_write_failures", writer_state_.failure_count}});
 }
 
-void RecordService::submit_query(Query query) {
+template <typename Result>
+void RecordService::submit_query(tl::expected<Result, CommandError> (*read_result)(const OutageSource&,
+                                                                                   const RecordQuery&),
+                                 RecordQuery query, RecordClient client, Handler<Result> handle_result) {
   if (waiting_queries_.empty()) {
     query_deadline_ = read_monotonic_clock() + kWriterTimeout;
   }
-  waiting_queries_.push_back(std::move(query));
+  waiting_queries_.push_back(
+      {std::move(client),
+       [read_result, query = std::move(query), handler = std::move(handle_result)](const PassResult& pass) {
+         return bind_result(
+             handler, pass.and_then([&](const OutageSource& source) { return read_result(source, query); }));
+       }});
 }
 
 void RecordService::answer_queries(const std::shared_future<PassResult>& result) {
   const auto deadline = std::chrono::steady_clock::now() + kWriterTimeout;
-  for (Query& query : std::exchange(pass_queries_, {})) {
-    reader_.submit_job([result, deadline, query = std::move(query)] {
-      return query(result.wait_until(deadline) == std::future_status::ready
-                       ? result.get()
-                       : tl::unexpected(make_writer_timeout()));
-    });
+  for (const Query& query : std::exchange(pass_queries_, {})) {
+    const auto make_job = [=, read_result = query.read_result](const std::atomic<bool>& is_canceled) {
+      return [=, &is_canceled] {
+        PassResult pass = result.wait_until(deadline) == std::future_status::ready
+                              ? result.get()
+                              : tl::unexpected(make_writer_timeout());
+        if (pass) {
+          pass->is_canceled = &is_canceled;
+        }
+        return read_result(pass);
+      };
+    };
+    reader_.submit_query({query.client, make_job, [read_result = query.read_result](CommandError error) {
+                            read_result(tl::unexpected(std::move(error)))();
+                          }});
   }
 }
 
-void RecordService::query_outages(RecordQuery query, Handler<OutagePage> handle_result) {
-  submit_query([query = std::move(query), handler = std::move(handle_result)](const PassResult& pass) {
-    return bind_result(
-        handler, pass.and_then([&](const OutageSource& source) { return read_outages(source, query); }));
-  });
+void RecordService::query_outages(RecordQuery query, RecordClient client, Handler<OutagePage> handle_result) {
+  submit_query(read_outages, std::move(query), std::move(client), std::move(handle_result));
 }
 
-void RecordService::query_availability(RecordQuery query, Handler<AvailabilityReport> handle_result) {
-  submit_query([query = std::move(query), handler = std::move(handle_result)](const PassResult& pass) {
-    return bind_result(
-        handler, pass.and_then([&](const OutageSource& source) { return read_availability(source, query); }));
-  });
+void RecordService::query_availability(RecordQuery query, RecordClient client,
+                                       Handler<AvailabilityReport> handle_result) {
+  submit_query(read_availability, std::move(query), std::move(client), std::move(handle_result));
 }
 
-void RecordService::query_changes(RecordQuery query, Handler<ChangeList> handle_result) {
-  change_queries_.emplace_back(std::move(query), std::move(handle_result));
-  if (change_queries_.size() == 1) {
-    start_change_query();
-  }
-}
-
-// A query copies all segments, so only one runs at a time.
-void RecordService::start_change_query() {
-  const Handler<ChangeList> finish_query = [this](tl::expected<ChangeList, CommandError> result) {
-    change_queries_.front().second(std::move(result));
-    change_queries_.pop_front();
-    if (!change_queries_.empty()) {
-      start_change_query();
-    }
+void RecordService::query_changes(RecordQuery query, RecordClient client, Handler<ChangeList> handle_result) {
+  // A query copies all segments, so it does that only at its turn.
+  const auto make_job = [this, query = std::move(query),
+                         handle_result](const std::atomic<bool>& /*is_canceled*/) {
+    return [router = config_.settings.name,
+            saved = host_.run_query(std::mem_fn(&Router::get_change_segments)), query, handle_result] {
+      return bind_result(handle_result, saved.map([&](const ChangeSegments& segments) {
+        return select_changes(router, segments, query);
+      }));
+    };
   };
-  auto saved = host_.run_query(std::mem_fn(&Router::get_change_segments));
-  reader_.submit_job([router = config_.settings.name, saved = std::move(saved),
-                      query = change_queries_.front().first, finish_query] {
-    return bind_result(finish_query, saved.map([&](const ChangeSegments& segments) {
-      return select_changes(router, segments, query);
-    }));
-  });
+  reader_.submit_query({std::move(client), make_job, [handle_result](CommandError error) {
+                          handle_result(tl::unexpected(std::move(error)));
+                        }});
 }
 
 std::vector<DrainView> RecordService::describe_drains(const std::vector<Drain>& drains) {

@@ -1,16 +1,16 @@
 // Moves a head-end's outages from the router to their file, and answers the queries of records.
 //
-// A pass hands over what the router has recorded, and ends with a heartbeat. Passes are as rare as the bound
-// on the start of a crash's outage permits, and none starts just after a failure, even for a query.
+// A pass hands over what the router has recorded, and ends with a heartbeat. One follows each failure of a
+// tunnel, but none starts during its repair, even for a query. Otherwise passes are as rare as the bound on
+// the start of a crash's outage permits.
 #pragma once
 
-#include <deque>
 #include <future>
 
-#include "daemon/http/background_worker.h"
 #include "daemon/outages/outage_reader.h"
 #include "daemon/outages/outage_store.h"
 #include "daemon/pomonad/log.h"
+#include "daemon/pomonad/record_query_queue.h"
 #include "daemon/pomonad/router_host.h"
 #include "formats/config/router_config.h"
 
@@ -33,20 +33,27 @@ class RecordService final : public RecordBackend {
   // starts a pass as soon as it may.
   bool flush_records(TimePoint time);
 
-  void query_outages(RecordQuery query, Handler<OutagePage> handle_result) override;
-  void query_availability(RecordQuery query, Handler<AvailabilityReport> handle_result) override;
-  void query_changes(RecordQuery query, Handler<ChangeList> handle_result) override;
+  void query_outages(RecordQuery query, RecordClient client, Handler<OutagePage> handle_result) override;
+  void query_availability(RecordQuery query, RecordClient client,
+                          Handler<AvailabilityReport> handle_result) override;
+  void query_changes(RecordQuery query, RecordClient client, Handler<ChangeList> handle_result) override;
   std::vector<DrainView> describe_drains(const std::vector<Drain>& drains) override;
 
  private:
   using PassResult = tl::expected<OutageSource, CommandError>;
-  // Runs off the event loop, and returns the step that follows on it.
-  using Query = std::function<std::function<void()>(const PassResult&)>;
+
+  // A query of the outage file, which waits for a pass.
+  struct Query {
+    RecordClient client;
+    // Runs off the event loop, and returns the step that follows on it.
+    std::function<std::function<void()>(const PassResult&)> read_result;
+  };
 
   // What the writer's thread tells the event loop.
   struct WriterState {
     std::atomic<int> batch_count = 0;  // Submitted and not yet written.
     std::atomic<bool> has_failed = false;
+    std::atomic<bool> is_corruption_suspected = false;  // By a query.
     std::atomic<std::uint64_t> failure_count = 0;
     std::atomic<std::uint64_t> outage_count = 0;
     std::atomic<std::int64_t> outage_us = 0;
@@ -54,15 +61,17 @@ class RecordService final : public RecordBackend {
     std::string last_error;
   };
 
-  [[nodiscard]] bool is_pass_requested() const {
-    return !waiting_queries_.empty() || flush_time_ > pass_start_;
-  }
-  void start_change_query();
-  void submit_query(Query query);
+  [[nodiscard]] bool is_pass_requested() const;
+  template <typename Result>
+  void submit_query(tl::expected<Result, CommandError> (*read_result)(const OutageSource&,
+                                                                      const RecordQuery&),
+                    RecordQuery query, RecordClient client, Handler<Result> handle_result);
   void answer_queries(const std::shared_future<PassResult>& result);
   // Returns why the router has no batch, if so.
   std::optional<CommandError> submit_next_batch(bool is_last = false);
-  tl::expected<void, CommandError> write_batch(const OutageBatch& batch, const OutageLimits& limits);
+  void submit_presence();
+  void submit_write(std::function<void()> write);
+  OutageSource write_batch(const OutageBatch& batch, const OutageLimits& limits, OutageSource source);
 
   RouterHost& host_;
   const RouterConfig& config_;
@@ -72,15 +81,16 @@ class RecordService final : public RecordBackend {
   TimePoint earliest_time_;   // Of the next batch, for a query.
   TimePoint pass_start_;      // Of the last pass, or of the running one.
   TimePoint flush_time_;      // A pass must start after it.
+  // A router that cannot make a pass by then stores that it is running.
+  TimePoint presence_time_;
   bool is_pass_running_ = false;
   std::vector<Query> waiting_queries_;
   std::vector<Query> pass_queries_;  // They arrived before the running pass started.
-  std::deque<std::pair<RecordQuery, Handler<ChangeList>>> change_queries_;  // The first is running.
   TimePoint query_deadline_ = kNever;
   WriterState writer_state_;
   OutageStore store_;  // Only the writer's thread uses it.
   std::unique_ptr<boost::asio::thread_pool> writer_;
-  BackgroundWorker reader_;
+  RecordQueryQueue reader_;
 };
 
 }  // namespace pomona

@@ -23,7 +23,9 @@ void visit_fields(auto& fields, Is<OutageView> auto& outage) {
   fields.add("cause", outage.cause);
   fields.add("links", outage.links);
   fields.add("srlgs", outage.srlgs);
+  fields.add_optional("routers", outage.routers);
   fields.add("message", outage.message);
+  fields.add_optional("ends_with_deletion", outage.ends_with_deletion);
 }
 
 void visit_fields(auto& fields, Is<UnixInterval> auto& interval) {
@@ -31,11 +33,17 @@ void visit_fields(auto& fields, Is<UnixInterval> auto& interval) {
   fields.add("end_unix_us", interval.end);
 }
 
+void visit_fields(auto& fields, Is<FormerNeighbor> auto& neighbor) {
+  fields.add("router", neighbor.router);
+  fields.add("removal_time_unix_us", neighbor.removal_time);
+}
+
 void visit_fields(auto& fields, Is<OutagePage> auto& page) {
   fields.add("outages", page.outages);
   fields.add("next_cursor", page.next_cursor);
   fields.add("unknown_periods", page.unknown_periods);
   fields.add("has_tunnel", page.has_tunnel);
+  fields.add_optional("former_neighbors", page.former_neighbors);
 }
 
 void visit_fields(auto& fields, Is<AvailabilityView> auto& tunnel) {
@@ -53,6 +61,9 @@ void visit_fields(auto& fields, Is<AvailabilityView> auto& tunnel) {
 void visit_fields(auto& fields, Is<AvailabilityReport> auto& report) {
   fields.add("tunnels", report.tunnels);
   fields.add("complete_since_unix_us", report.complete_since);
+  fields.add_optional("former_neighbors", report.former_neighbors);
+  fields.add_optional("unlisted_service_ms", report.unlisted_service_ms);
+  fields.add_optional("unlisted_unknown_ms", report.unlisted_unknown_ms);
 }
 
 void visit_fields(auto& fields, Is<ChangeView> auto& change) {

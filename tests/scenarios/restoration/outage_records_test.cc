@@ -23,6 +23,7 @@ class OutageRecords : public Scenario {
         for (const OutageUpdate& update : batch.outages) {
           outages_[router][update.number] = update;
         }
+        std::ranges::copy(batch.unverified_periods, std::back_inserter(unknown_periods));
         is_done = batch.recorded_until.has_value();
       }
     });
@@ -53,6 +54,8 @@ class OutageRecords : public Scenario {
   }
 
   UnixTime get_time() { return get_simulator().get_time(); }
+
+  std::vector<UnverifiedPeriod> unknown_periods;
 
  private:
   std::map<std::string, std::map<std::uint64_t, OutageUpdate>> outages_;
@@ -159,9 +162,7 @@ TEST_F(OutageRecords, SwitchoverAfterExpiredEvidenceBlamesNoLink) {
   EXPECT_EQ(get_only_outage().cause, ChangeCause::kUnconfirmed);
 }
 
-// An open bug: see journal/bugs/hidden_first_failure_shortens_outage.md. Once it is fixed, expect the
-// reverse.
-TEST_F(OutageRecords, StillStartAtASecondFailureThatHidesTheFirst) {
+TEST_F(OutageRecords, TimeOfAFailureThatASecondOneHidesIsUnknown) {
   start_network({{"ab"}, {"bc"}, {"cd"}});
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
   run_for(3s);
@@ -170,7 +171,52 @@ TEST_F(OutageRecords, StillStartAtASecondFailureThatHidesTheFirst) {
   run_for(500ms);
   cut_link("bc");
 
-  EXPECT_GT(get_only_outage().start, first_cut_time);
+  const OutageUpdate outage = get_only_outage();
+  EXPECT_LE(unknown_periods.at(0).start, first_cut_time);
+  EXPECT_EQ(unknown_periods.at(0).end, outage.start);
+}
+
+TEST_F(OutageRecords, LossOfSignalAfterASilenceStartsAtTheLastKeepalive) {
+  start_diamond();
+  const UnixTime pause_time = get_time();
+  apply_action(PauseRouterAction{"b"});
+  run_for(450ms);
+  cut_link("ab");
+  cut_link("bd");
+
+  EXPECT_LE(get_only_outage().start, pause_time);
+  apply_action(ResumeRouterAction{"b"});
+}
+
+TEST_F(OutageRecords, PathThatFailsBehindItsResvNamesTheLink) {
+  start_network({{.name = "ab", .delay = 200ms}, {.name = "bc", .srlgs = {"duct"}}, {"bd"}, {"cd"}});
+  submit_put("a/t", {.tail_end = "c", .bandwidth_mbps = 100});
+  run_for(300ms);
+  cut_link("bc");
+  run_for(5s);
+  repair_link("bc");
+
+  EXPECT_THAT(get_only_outage().srlgs, ElementsAre("duct"));
+}
+
+TEST_F(OutageRecords, TunnelThatIsDownAfterACrashNamesTheFailedLinkOfItsPath) {
+  start_diamond();
+  cut_link("cd");
+  cut_link("bd");
+  run_for(100ms);
+  apply_action(KillRouterAction{"a"});
+  apply_action(StartRouterAction{"a"});
+
+  const OutageUpdate outage = get_only_outage();
+  EXPECT_TRUE(outage.follows_start);
+  EXPECT_THAT(outage.srlgs, ElementsAre("duct"));
+}
+
+TEST_F(OutageRecords, DeadRouterIsNamed) {
+  start_diamond();
+  apply_action(KillRouterAction{"b"});
+
+  EXPECT_THAT(get_only_outage().routers, ElementsAre("b"));
 }
 
 TEST_F(OutageRecords, PreemptionNamesThePreemptor) {
@@ -197,7 +243,7 @@ TEST_F(OutageRecords, MovesAndChangesAreNoOutage) {
   EXPECT_THAT(collect_outages("a"), IsEmpty());
 }
 
-TEST_F(OutageRecords, MoveBeforeTheNoticeOfASilentCutHidesNoOutage) {
+TEST_F(OutageRecords, TimeOfAMoveBeforeTheNoticeOfASilentCutIsUnknown) {
   start_diamond();
   const UnixTime cut_time = get_time();
   cut_link("bd", CutMode::kSilent);
@@ -205,9 +251,12 @@ TEST_F(OutageRecords, MoveBeforeTheNoticeOfASilentCutHidesNoOutage) {
                 "a/t", {.tail_end = "d", .bandwidth_mbps = 600, .constraints = {.explicit_hops = {{"c"}}}})),
             "ok");
 
-  const OutageUpdate outage = get_only_outage();
-  EXPECT_LE(outage.start, cut_time);
-  EXPECT_EQ(outage.end, get_tunnel("a/t").path_changed);
+  run_for(5s);
+
+  // No router can tell whether the link failed before the move or after it.
+  EXPECT_THAT(collect_outages("a"), IsEmpty());
+  EXPECT_LE(unknown_periods.at(0).start, cut_time);
+  EXPECT_EQ(unknown_periods.at(0).end, get_tunnel("a/t").path_changed);
 }
 
 UnixTime find_next_up_time(const std::vector<HistoryEntry>& history, UnixTime start) {

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 OutageView make_outage(Duration start, std::optional<Duration> end, std::string cause = "link_failure") {
   return {.head_end = "a",
+          .name = std::to_string(end.value_or(start).count()),
           .bandwidth_mbps = 10,
           .start = UnixTime(start),
           .end = end ? std::optional(UnixTime(*end)) : std::nullopt,
@@ -42,6 +43,61 @@ TEST(Failures, NamesOnlyTheSrlgsThatExplainEveryOutage) {
 
   EXPECT_EQ(failure["links"], Json::array({"ab", "cd"}));
   EXPECT_EQ(failure["srlgs"], Json::array({"duct"}));
+}
+
+OutageView make_link_outage(Duration start, Duration end, const std::string& link, const std::string& srlg) {
+  OutageView outage = make_outage(start, end);
+  outage.links = {link};
+  outage.srlgs = {srlg};
+  return outage;
+}
+
+TEST(Failures, CutsOfTwoConduitsAreTwoFailuresWithEachTunnelsOwnDuration) {
+  const Json failures = summarize_failures({make_link_outage(10s, 10'020ms, "ab", "duct"),
+                                            make_link_outage(10'150ms, 10'174ms, "ef", "river"),
+                                            make_link_outage(10'200ms, 10'222ms, "cd", "duct")});
+
+  ASSERT_EQ(failures.size(), 2);
+  EXPECT_EQ(failures[0]["srlgs"], Json::array({"duct"}));
+  EXPECT_EQ(failures[0]["p99_us"], 22'000);
+  EXPECT_EQ(failures[1]["median_us"], 24'000);
+}
+
+TEST(Failures, CountsATunnelWithTwoOutagesOnce) {
+  std::vector outages{make_outage(10s, 10'020ms), make_outage(10'200ms, 10'230ms)};
+  outages[1].name = outages[0].name;
+
+  const Json failure = summarize_failures(outages).at(0);
+
+  EXPECT_EQ(failure["tunnel_count"], 1);
+  EXPECT_EQ(failure["bandwidth_mbps"], 10);
+  EXPECT_EQ(failure["median_us"], 50'000);
+}
+
+TEST(Failures, DeadRouterIsOneFailureWithItsOwnTunnelsAndBlamesNoSrlg) {
+  std::vector outages{make_outage(6s, 16s, "head_end_down"), make_link_outage(10s, 10'020ms, "ab", "duct"),
+                      make_link_outage(10s, 10'030ms, "ac", "duct")};
+  outages[1].routers = outages[2].routers = {"a"};
+
+  const Json failures = summarize_failures(outages);
+
+  ASSERT_EQ(failures.size(), 1);
+  EXPECT_EQ(failures[0]["routers"], Json::array({"a"}));
+  EXPECT_EQ(failures[0]["srlgs"], Json::array());
+  EXPECT_EQ(failures[0]["tunnel_count"], 3);
+  EXPECT_EQ(failures[0]["p99_us"], 6'000'000);
+}
+
+TEST(Failures, DeletedTunnelNeverReturns) {
+  std::vector outages{make_outage(10s, 10'020ms), make_outage(10s, 20s)};
+  outages[1].ends_with_deletion = true;
+
+  const Json failure = summarize_failures(outages).at(0);
+
+  EXPECT_EQ(failure["down_tunnel_count"], 0);
+  EXPECT_EQ(failure["deleted_tunnel_count"], 1);
+  EXPECT_EQ(failure["curve"].back()["down_tunnel_count"], 1);
+  EXPECT_EQ(failure["p99_us"], 20'000);
 }
 
 TEST(Failures, CurveOfALargeFailureIsBoundedAndComplete) {

@@ -33,7 +33,7 @@ class OutageStoreTest : public testing::Test {
   tl::expected<void, std::string> try_pass(OutageBatch batch) {
     batch.now = now;
     batch.recorded_until = now.monotonic;
-    return store->write_batch(batch, limits);
+    return store->write_batch(batch, limits).map_error([](const auto& failure) { return failure.message; });
   }
 
   void write_pass(OutageBatch batch) {
@@ -43,7 +43,7 @@ class OutageStoreTest : public testing::Test {
 
   void start_process(OutageBatch batch, bool follows_gap = false) {
     store.emplace(directory.get_path(), clock_id);
-    batch.session = {now.wall, follows_gap};
+    batch.session = {now.wall, follows_gap, last_activity_time, saved_periods};
     write_pass(std::move(batch));
   }
 
@@ -91,6 +91,8 @@ class OutageStoreTest : public testing::Test {
   std::uint64_t clock_id = 1;
   std::uint64_t last_number = 100;
   OutageLimits limits;
+  UnixTime last_activity_time;
+  std::vector<TunnelPeriodUpdate> saved_periods;
   std::optional<OutageStore> store;
 };
 
@@ -245,7 +247,7 @@ TEST_F(OutageStoreTest, ClockStepWhileTheRouterIsDeadKeepsTheLengthOfItsOutage) 
   }
 }
 
-TEST_F(OutageStoreTest, ClockThatIsBehindAfterARebootMakesTheDeadTimeUnknown) {
+TEST_F(OutageStoreTest, ClockThatIsBehindAfterARebootKeepsTheDeadTimeAnOutage) {
   ++clock_id;
   advance_time(60s);
   now.wall -= 24h;
@@ -253,7 +255,208 @@ TEST_F(OutageStoreTest, ClockThatIsBehindAfterARebootMakesTheDeadTimeUnknown) {
   now.wall += 24h;
   write_pass({});
 
-  EXPECT_THAT(read_times(), ElementsAre(161s, 0s, 61s));
+  EXPECT_THAT(read_times(), ElementsAre(161s, 61s, 0s));
+}
+
+TEST_F(OutageStoreTest, ClockThatIsSlightlyBehindAfterARebootHidesNoDeadTime) {
+  ++clock_id;
+  advance_time(60s);
+  now.wall -= 55s;
+  restart_with_tunnel();
+  now.wall += 55s;
+  write_pass({});
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 61s, 0s));
+}
+
+TEST_F(OutageStoreTest, CorrectionOfTheFirstClockMovesAllRecords) {
+  write_pass({.outages = {make_outage(1s)}});
+  for (const Duration step : {Duration(-720h), Duration(721h)}) {
+    now.wall += step;
+    write_pass({});
+
+    const AvailabilityView view = read_rows({}).at(0);
+    EXPECT_EQ(std::tuple(view.service_time, view.downtime, view.unknown_time), std::tuple(100s, 1s, 0s));
+    EXPECT_EQ(read_page().outages.at(0).end, now.wall);
+  }
+}
+
+TEST_F(OutageStoreTest, TimeThatALateStepSkipsIsUnknownUntilTheClockReturns) {
+  advance_time(48h);
+  OutageUpdate outage = make_outage(10s);
+  outage.end.reset();
+  write_pass({.outages = {outage}});
+  now.wall += 5h;
+  write_pass({});
+  EXPECT_THAT(read_times(), ElementsAre(53h + 100s, 10s, 5h));
+
+  advance_time(2h);
+  now.wall -= 5h;
+  write_pass({});
+  EXPECT_THAT(read_times(), ElementsAre(50h + 100s, 2h + 10s + 1us, 0s));  // The gap keeps 1 us.
+}
+
+TEST_F(OutageStoreTest, ClockThatVisits1970ChangesNoRecord) {
+  advance_time(48h);
+  const Duration step = now.wall - UnixTime(1h);
+  now.wall -= step;
+  write_pass({.outages = {make_outage(1s)}});
+  now.wall += step;
+  write_pass({});
+
+  EXPECT_THAT(read_times(), ElementsAre(48h + 100s, 1s, 0s));
+  EXPECT_EQ(read_page().outages.at(0).end, now.wall);
+}
+
+TEST_F(OutageStoreTest, ClockThatStaysBehindThroughARebootAddsNoOutage) {
+  advance_time(48h);
+  now.wall -= 720h;
+  write_pass({});
+  ++clock_id;
+  advance_time(60s);
+  restart_with_tunnel();
+  now.wall += 720h;
+  write_pass({});
+
+  EXPECT_THAT(read_times(), ElementsAre(48h + 161s, 61s, 0s));
+}
+
+TEST_F(OutageStoreTest, RemovedNeighborIsNamedForTheTimeBeforeItsRemoval) {
+  write_pass({.neighbors = {"b", "c"}});
+  advance_time(10s);
+  write_pass({.neighbors = {"b"}});
+
+  ASSERT_EQ(read_page().former_neighbors.size(), 1);
+  EXPECT_EQ(read_page().former_neighbors[0].router, "c");
+  EXPECT_THAT(read_page({.from = now.wall}).former_neighbors, IsEmpty());
+}
+
+TEST_F(OutageStoreTest, RunWithoutABatchIsUnknown) {
+  store.emplace(directory.get_path(), clock_id);
+  advance_time(30s);
+  store->write_presence(now);
+  advance_time(10s);
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_times(), ElementsAre(141s, 11s, 30s));
+}
+
+TEST_F(OutageStoreTest, ActivityLongAfterTheHeartbeatShowsARolledBackDisk) {
+  last_activity_time = now.wall + 10s;
+  advance_time(60s);
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 1s, 60s));
+}
+
+TEST_F(OutageStoreTest, ChangeRecordsSupplyThePeriodsThatACrashHasLost) {
+  saved_periods = {{Kind::kStarted, "t", "Acme", kFirstStart},
+                   {Kind::kEnded, "t", "", now.wall + 1s},
+                   {Kind::kStarted, "t", "Bank", now.wall + 3s}};
+  advance_time(10s);
+  start_process({.periods = {{Kind::kLoaded, "t", "Bank"}},
+                 .outages = {{.number = 1, .name = "t", .start = now.wall, .precedes_session = true}}});
+
+  EXPECT_THAT(read_times(), ElementsAre(101s, 0s, 1s));
+  const std::vector<AvailabilityView> rows = read_rows({});
+  EXPECT_TRUE(rows.at(0).is_deleted);
+  EXPECT_EQ(std::tuple(rows.at(1).service_time, rows.at(1).downtime, rows.at(1).is_deleted),
+            std::tuple(7s, 7s, false));
+}
+
+TEST_F(OutageStoreTest, ChangeRecordsDateTheTunnelsOfALostFile) {
+  store.reset();
+  std::filesystem::remove(get_path(kOutageFileName));
+  saved_periods = {{Kind::kStarted, "t", "Acme", kFirstStart}};
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_rows({.to = kFirstStart}), IsEmpty());
+  EXPECT_THAT(read_times(), ElementsAre(101s, 1s, 100s));
+}
+
+TEST_F(OutageStoreTest, FailedLinkTakesOverFromTheOutageOfTheHeadEnd) {
+  advance_time(60s);
+  start_process({.periods = {{Kind::kLoaded, "t", "Acme"}},
+                 .outages = {{.number = 1,
+                              .name = "t",
+                              .start = now.wall,
+                              .links = {"ab"},
+                              .precedes_session = true,
+                              .follows_start = true,
+                              .is_settled = true}}});
+  advance_time(5s);
+  write_pass({});
+
+  EXPECT_THAT(read_times(), ElementsAre(165s, 65s, 0s));
+  EXPECT_EQ(read_rows({.link = "ab"}).at(0).downtime, 5s);
+  EXPECT_EQ(read_page().outages.at(1).cause, "head_end_down");
+}
+
+TEST_F(OutageStoreTest, SwitchToAFailedPathContinuesTheOutage) {
+  write_pass({.outages = {make_outage(1s)}});
+  advance_time(2s);
+  OutageUpdate second = make_outage(2s);
+  second.links = {"cd"};
+  second.continues_previous = true;
+  write_pass({.outages = {second}});
+
+  EXPECT_THAT(read_times(), ElementsAre(102s, 3s, 0s));
+  ASSERT_EQ(read_page().outages.size(), 1);
+  EXPECT_THAT(read_page().outages[0].links, ElementsAre("ab", "bc", "cd"));
+}
+
+TEST_F(OutageStoreTest, DeletedFileIsReplaced) {
+  std::filesystem::remove(get_path(kOutageFileName));
+
+  EXPECT_THAT(try_pass({}).error(), HasSubstr("deleted"));
+  write_pass({.session = OutageSession{now.wall, true}, .periods = {{Kind::kLoaded, "t", "Acme"}}});
+  EXPECT_THAT(read_times(), ElementsAre(100s, 0s, 100s));
+}
+
+TEST_F(OutageStoreTest, CorruptPageThatAQueryMeetsReplacesTheFile) {
+  write_pass({.outages = {make_outage(1s)}});
+  store.reset();
+  const int page = std::stoi(SqliteConnection(get_path(kOutageFileName))
+                                 .query_value("SELECT rootpage FROM sqlite_master WHERE name = 'outages'"));
+  std::fstream(get_path(kOutageFileName)).seekp((page - 1) * 4096L) << std::string(4096, '\0') << std::flush;
+  store.emplace(directory.get_path(), clock_id);
+  std::atomic<bool> is_corruption_suspected = false;
+  OutageSource source = get_source();
+  source.is_corruption_suspected = &is_corruption_suspected;
+
+  EXPECT_FALSE(read_outages(source, {}));
+  EXPECT_TRUE(is_corruption_suspected);
+  store->schedule_integrity_check();
+  EXPECT_THAT(try_pass({.session = OutageSession{now.wall}}).error(), HasSubstr("outages.db.corrupt"));
+}
+
+TEST_F(OutageStoreTest, QueryAfterAFailedWriteHasTheRecordsBeforeIt) {
+  SqliteConnection(get_path(kOutageFileName))
+      .execute_script("CREATE TRIGGER fail BEFORE INSERT ON outages BEGIN SELECT raise(FAIL, 'full'); END");
+  advance_time(50s);
+  OutageSource source = get_source();
+  source.write_failure = store->write_batch({.now = now, .outages = {make_outage(1s)}}, limits).error();
+
+  EXPECT_EQ(read_availability(source, {}).value().tunnels.at(0).unknown_time, 50s);
+}
+
+TEST_F(OutageStoreTest, PageTellsOfDeletedRowsOfTunnelsThatItNoLongerHas) {
+  limits.max_age = 24h;
+  write_pass({.periods = {{Kind::kEnded, "t", "", now.wall}}, .outages = {make_outage(1s)}});
+  advance_time(25h);
+  write_pass({.periods = {{Kind::kStarted, "u", "Acme", now.wall}}});
+  limits.max_age = 2400h;
+
+  EXPECT_EQ(read_page({.customer = "Acme"}).unknown_periods.at(0).end, now.wall - 24h);
+}
+
+TEST_F(OutageStoreTest, PageOmitsThePartOfAnOutageThatAnotherCustomerHad) {
+  write_pass({.periods = {{Kind::kStarted, "t", "Bank", now.wall - 3s}}, .outages = {make_outage(5s)}});
+
+  EXPECT_THAT(read_page({.to = now.wall - 4s, .customer = "Bank"}).outages, IsEmpty());
+  EXPECT_THAT(read_page({.from = now.wall - 2s, .customer = "Acme"}).outages, IsEmpty());
+  EXPECT_EQ(read_page({.from = now.wall - 4s, .customer = "Acme"}).outages.size(), 1);
+  EXPECT_FALSE(read_rows({.customer = "Acme"}).at(0).is_deleted);
 }
 
 TEST_F(OutageStoreTest, ClockThatIsBrieflyYearsAheadErasesAtMostOneDay) {

@@ -1,0 +1,273 @@
+// The reports of a real outage file, against what the simulator's tunnels did.
+#include <fmt/core.h>
+
+#include <random>
+
+#include "core/model/evidence_limits.h"
+#include "core/tunnels/change_query.h"
+#include "daemon/outages/outage_reader.h"
+#include "daemon/outages/outage_store.h"
+#include "scenario.h"
+#include "tests/support/temporary_directory.h"
+
+namespace pomona {
+namespace {
+
+constexpr Duration kSampleInterval = 50ms;
+constexpr Duration kTolerance = 200ms;
+constexpr Duration kMaxCrashLead = 5s;
+constexpr std::array kTunnelNames{"t0", "t1", "t2"};
+
+// A run of samples of one tunnel that agree.
+struct TrueInterval {
+  // kUnseen: the head-end runs, but answers no read yet.
+  enum class State : std::uint8_t { kAbsent, kUp, kDown, kCrashed, kUnseen };
+
+  State state = State::kAbsent;
+  std::string customer;
+  UnixInterval time;
+};
+
+using State = TrueInterval::State;
+
+class Availability : public Scenario, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    start_network({{"ab"}, {"bd"}, {.name = "ac", .metric = 20}, {.name = "cd", .metric = 20}, {"bc"}});
+    store_.emplace(directory_.get_path(), clock_id_);
+    std::ranges::for_each(kTunnelNames, std::bind_front(&Availability::change_tunnel, this));
+    sample_tunnels(3s);
+  }
+
+  void inject_random_fault() {
+    const std::string link = std::array{"ab", "bd", "ac", "cd"}[random_() % 4];
+    const Duration step = std::array<Duration, 4>{-720h, -20s, 20s, 720h}[random_() % 4];
+    switch (random_() % 7) {
+      case 0:
+        change_tunnel(kTunnelNames[random_() % kTunnelNames.size()]);
+        break;
+      case 1:
+        cut_links({link});
+        break;
+      case 2:
+        cut_links({"bd", "cd"});
+        break;
+      case 3:
+        if (!std::exchange(is_clock_wrong_, true)) {
+          step_clock(step);
+        }
+        break;
+      case 4:
+        // The records of a boot whose clock is never corrected keep its error.
+        if (!is_clock_wrong_) {
+          crash_head_end([] {});
+        }
+        break;
+      case 5:
+        if (!std::exchange(is_clock_wrong_, true)) {
+          crash_head_end([&] { step_clock(step); });
+        }
+        break;
+      default:
+        if (!is_clock_wrong_ && random_() % 8 == 0) {
+          crash_head_end([&] { std::filesystem::remove(directory_.get_path() / kOutageFileName); });
+        }
+    }
+    sample_tunnels(Duration(random_() % 4'000'000));
+  }
+
+  void end_faults() {
+    std::ranges::for_each(std::exchange(cut_links_, {}),
+                          [this](const std::string& link) { repair_link(link); });
+    step_clock(-clock_error_);
+    is_clock_wrong_ = false;
+    sample_tunnels(8s);
+  }
+
+  void compare_reports() {
+    write_pass();
+    Duration up_time{};
+    Duration reported_up_time{};
+    for (const auto& [name, intervals] : truth_) {
+      for (std::size_t index = 0; index < intervals.size(); ++index) {
+        const auto& [state, customer, time] = intervals[index];
+        SCOPED_TRACE(fmt::format("{} of {} in state {} from {} us to {} us", name, customer,
+                                 static_cast<int>(state), to_unix_us(time.start), to_unix_us(time.end)));
+        const AvailabilityView view = read_view(name, customer, time);
+        const Duration reported_up = view.service_time - view.downtime - view.unknown_time;
+        EXPECT_LE(
+            std::chrono::abs(view.service_time - (state == State::kAbsent ? 0s : time.end - time.start)),
+            kTolerance);
+        if (state == State::kDown || state == State::kCrashed) {
+          EXPECT_LE(reported_up, kTolerance);
+        } else if (state == State::kUp) {
+          // An outage starts at the last evidence or heartbeat.
+          const UnixTime end = time.end - (is_before_crash(time.end) ? kMaxCrashLead : kMaxEvidenceAge);
+          EXPECT_LE(read_view(name, customer, {time.start, end}).downtime, kTolerance);
+          up_time += time.start > file_start_ ? time.end - time.start : 0s;
+          reported_up_time += time.start > file_start_ ? reported_up : 0s;
+        }
+      }
+    }
+    EXPECT_GE(reported_up_time, up_time * 0.7);
+  }
+
+ private:
+  AvailabilityView read_view(const std::string& name, const std::string& customer, UnixInterval time) {
+    const auto views =
+        read_availability({directory_.get_path(), "a", last_pass_wall_, OutageLimits().max_age},
+                          {.from = time.start, .to = time.end, .name = name, .customer = customer})
+            .value()
+            .tunnels;
+    return views.empty() ? AvailabilityView() : views.front();
+  }
+
+  bool is_before_crash(UnixTime time) const {
+    const auto crash = std::ranges::lower_bound(crash_times_, time - kTolerance);
+    return crash != crash_times_.end() && *crash < time + kMaxCrashLead;
+  }
+
+  // Creates or deletes it, or gives it another customer.
+  void change_tunnel(const std::string& name) {
+    if (!cut_links_.empty() || is_clock_wrong_ || !get_status("a").is_ready) {
+      return;  // The write could be refused, and a change record keeps the time of a wrong clock.
+    }
+    std::string& customer = customers_[name];
+    if (!customer.empty() && random_() % 2 == 0) {
+      customer.clear();
+      EXPECT_EQ(get_outcome(delete_tunnel("a/" + name)), "ok");
+    } else {
+      customer = fmt::format("customer {}", random_() % 3);
+      add_tunnel("a/" + name, {.tail_end = "d", .bandwidth_mbps = 100, .customer = customer});
+    }
+  }
+
+  void cut_links(const LinkNames& links) {
+    for (const std::string& link : links) {
+      if (cut_links_.insert(link).second) {
+        cut_link(link, random_() % 2 == 0 ? CutMode::kSignal : CutMode::kSilent);
+      }
+    }
+  }
+
+  void step_clock(Duration step) {
+    get_network().jump_wall_clock("a", step);
+    clock_error_ += step;
+  }
+
+  void crash_head_end(const std::function<void()>& change_machine) {
+    crash_times_.push_back(get_simulator().get_time());
+    apply_action(KillRouterAction{"a"});
+    store_.reset();
+    sample_tunnels(1s + Duration(random_() % 30'000'000));
+    change_machine();
+    file_start_ = exists(directory_.get_path() / kOutageFileName) ? file_start_ : get_simulator().get_time();
+    apply_action(StartRouterAction{"a"});
+    store_.emplace(directory_.get_path(), ++clock_id_);  // Each start in the simulator is a new boot.
+    while (!write_pass()) {
+      sample_tunnels(kSampleInterval);
+    }
+  }
+
+  // As RecordService does. Returns whether the head-end was ready.
+  bool write_pass() {
+    std::optional<bool> is_written;
+    get_simulator().post_input("a", [&](Router& router) {
+      while (!is_written) {
+        auto batch = router.take_outage_batch(false);
+        if (!batch) {
+          is_written = false;
+          return;
+        }
+        if (batch->session) {
+          add_saved_changes(*batch, router.get_change_segments().value());
+        }
+        EXPECT_TRUE(store_->write_batch(*batch, {}));
+        last_pass_wall_ = batch->now.wall;
+        is_written = batch->recorded_until ? std::optional(true) : std::nullopt;
+      }
+    });
+    EXPECT_TRUE(
+        get_simulator().run_until(get_simulator().get_time() + 1s, [&] { return is_written.has_value(); }));
+    next_pass_time_ = get_simulator().get_time() + 2500ms;
+    return is_written.value_or(false);
+  }
+
+  State read_state(const std::string& name) {
+    if (customers_[name].empty() || !store_) {
+      return customers_[name].empty() ? State::kAbsent : State::kCrashed;
+    }
+    const QueryResult<TunnelView> tunnel = find_tunnel("a/" + name);
+    if (!tunnel) {
+      return State::kUnseen;
+    }
+    const bool is_cut =
+        std::ranges::any_of(tunnel->path, [&](const std::string& link) { return cut_links_.contains(link); });
+    return tunnel->is_up && !is_cut ? State::kUp : State::kDown;
+  }
+
+  void sample_tunnels(Duration duration) {
+    for (const UnixTime end = get_simulator().get_time() + duration; get_simulator().get_time() < end;
+         run_for(kSampleInterval)) {
+      for (const std::string name : kTunnelNames) {
+        const State state = read_state(name);
+        const UnixTime now = get_simulator().get_time();
+        std::vector<TrueInterval>& intervals = truth_[name];
+        if (intervals.empty() || intervals.back().state != state ||
+            intervals.back().customer != customers_[name]) {
+          intervals.push_back({state, customers_[name], {now, now}});
+        }
+        intervals.back().time.end = now;
+      }
+      if (store_ && get_simulator().get_time() >= next_pass_time_) {
+        write_pass();
+      }
+    }
+  }
+
+  std::mt19937 random_{static_cast<std::mt19937::result_type>(GetParam())};
+  TemporaryDirectory directory_;
+  std::optional<OutageStore> store_;  // While the head-end runs.
+  std::uint64_t clock_id_ = 1;
+  Duration clock_error_{};
+  bool is_clock_wrong_ = false;
+  UnixTime next_pass_time_;
+  UnixTime last_pass_wall_;
+  UnixTime file_start_;
+  std::vector<UnixTime> crash_times_;
+  std::set<std::string> cut_links_;
+  std::map<std::string, std::string> customers_;  // By name. Empty for a deleted tunnel.
+  std::map<std::string, std::vector<TrueInterval>> truth_;
+};
+
+TEST_P(Availability, AgreesWithTheSimulatorUnderRandomFaults) {
+  for (int round = 0; round < 20; ++round) {
+    for (int count = 0; count < 3; ++count) {
+      inject_random_fault();
+    }
+    end_faults();
+  }
+  compare_reports();
+  run_for(30min);  // Tunnels move until the last unstable link has become stable.
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Availability, testing::Range(1, 7));
+
+using ChangeRecords = Scenario;
+
+TEST_F(ChangeRecords, DrainThatIsRepeatedBeforeItsCommitIsRecordedOnce) {
+  start_network(make_diamond());
+  const SetDrain command{.drain = {DrainKind::kLink, "ab"}, .is_drained = true, .reason = "splicing"};
+  submit_command("a", command);
+  EXPECT_EQ(get_outcome(run_command("a", command)), "ok");
+
+  std::size_t change_count = 0;
+  get_simulator().post_input("a", [&](Router& router) {
+    change_count = select_changes("a", router.get_change_segments().value(), {}).changes.size();
+  });
+  run_for(1s);
+  EXPECT_EQ(change_count, 1);
+}
+
+}  // namespace
+}  // namespace pomona
