@@ -1,4 +1,6 @@
 """The dashboard's outages, changes and timeline, in a real browser."""
+import time
+
 from selenium.webdriver.common.by import By
 
 import test_dashboard
@@ -45,3 +47,47 @@ def test_the_timeline_draws_each_failure_and_names_a_silent_head_end(lab, page):
     page.wait_for_text("#details", "r1 did not answer")
     page.follow_link("#details", "All failures")
     page.wait_for_text("#details", "1 still down")
+
+
+def test_the_timeline_shows_a_cut_soon_after_a_router_has_hung(lab, page):
+    lab.add_tunnel("r0", "video", "r1", 1000)
+    lab.run("lab", "pause", "r2")
+    page.follow_link("#overview", "Failures of the last day")
+    time.sleep(5)
+    lab.run("lab", "resume", "r2")
+    page.wait_for_text("#details", "No outage is recorded.")
+    lab.run("lab", "cut", "river")
+    page.wait_for_text("#details .failure", "1 tunnel, 1G")
+
+
+def test_a_deleted_tunnel_says_so_and_a_reused_name_marks_its_outages(lab, page):
+    for name in ("cust-1", "cust-10"):
+        lab.run("tunnel", "add", f"r0/{name}", "--to", "r1", "--bandwidth", "2500M", "--customer", "Acme")
+    lab.run("tunnel", "set", "r0/cust-1", "--bandwidth", "2504M")
+    lab.run("lab", "cut", "river")
+    search_for(page, "r0/cust-1")
+    page.wait_for_text("#outages", "link_failure")
+    assert "2.5G → 2.504G" in page.get_text("#changes")
+
+    lab.run("tunnel", "delete", "r0/cust-1")
+    page.wait_for_text("#details", "The tunnel was deleted.")
+    lab.run("tunnel", "add", "r0/cust-1", "--to", "r1", "--bandwidth", "1G", "--customer", "Acme Labs")
+    page.wait_for_text("#outages", "Of an earlier tunnel with this name" + "Customer: Acme")
+
+    search_for(page, "r0/cust-10")
+    page.wait_for_text("#details", "CustomerAcmeTail-end")
+    page.follow_link("#details", "Acme")
+    page.wait_for_text("#details", "Matching tunnels")
+    assert "Acme Labs" not in page.get_text("#details")
+
+
+def test_a_phone_shows_the_tapped_row_and_keeps_a_map_when_turned(lab, page):
+    page.emulate_phone()
+    page.execute_script("document.querySelector('#overview').style.paddingTop = '1500px'; scrollTo(0, 1e6)")
+    page.tap_element("#overview table a")
+    page.wait_for_text("#details", "State")
+    assert 0 <= page.execute_script("return document.querySelector('#details').getBoundingClientRect().top") < 400
+
+    page.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                         {"width": 667, "height": 375, "deviceScaleFactor": 1, "mobile": True})
+    assert page.execute_script("return document.querySelector('#map').clientHeight") > 250

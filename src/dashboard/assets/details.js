@@ -7,7 +7,7 @@ import {
 import { formatSelectionUrl } from "./location.js";
 import { MEASURES } from "./network.js";
 import { loadTunnelRecords } from "./records.js";
-import { fetchTunnels, loadMatches } from "./search.js";
+import { CUSTOMER_PREFIX, fetchTunnels, loadMatches } from "./search.js";
 import { loadFailures } from "./timeline.js";
 
 export const NO_HIGHLIGHT = { routers: [], links: [], isDashed: false };
@@ -37,9 +37,13 @@ function findEntryRouters(headEnd, path, network) {
 function createLinkSection(title, names, network, getOrigin) {
   return createSection(title, names, (name) => {
     const { state = "unknown", directions = [] } = network.links.get(name) ?? {};
-    const ratios = directions.filter(({ from }) => !getOrigin || from === getOrigin(name)).map(MEASURES.reserved);
-    const hasMeter = state === "up" && ratios.length > 0;
-    return [createSelectionLink("link", name), hasMeter ? createMeter(Math.max(...ratios)) : createStateText(state)];
+    const shown = directions.filter(({ from }) => !getOrigin || from === getOrigin(name));
+    const hasMeter = state === "up" && shown.length > 0;
+    const congestion = hasMeter && shown.some(({ congested }) => congested) ? [createText("warning", " congested")] : [];
+    return [
+      createElement("span", {}, createSelectionLink("link", name), ...congestion),
+      hasMeter ? createMeter(Math.max(...shown.map(MEASURES.reserved))) : createStateText(state),
+    ];
   });
 }
 
@@ -78,10 +82,13 @@ async function loadTunnel(reference, { network }, signal) {
   if (!status) {
     throw new Error(`The state is unknown, because ${headEnd} gives no status: ${error}`);
   }
-  const [tunnel, records] = await Promise.all([
-    fetchView(signal, "routers", headEnd, "tunnels", name),
-    loadTunnelRecords(headEnd, name, signal),
-  ]);
+  const pendingRecords = loadTunnelRecords(headEnd, name, signal);
+  const tunnel = await fetchView(signal, "routers", headEnd, "tunnels", name).catch(async (failure) =>
+    (failure.status === 404 && (await pendingRecords).hasExisted ? null : Promise.reject(failure)));
+  const { elements: records } = await pendingRecords;
+  if (!tunnel) {
+    return { elements: [createElement("p", { className: "warning" }, "The tunnel was deleted."), ...records] };
+  }
   const isUp = tunnel.state === "up";
   const path = isUp ? tunnel.path : tunnel.last_path;
   const entryRouters = findEntryRouters(headEnd, path, network);
@@ -97,7 +104,7 @@ async function loadTunnel(reference, { network }, signal) {
       createElement("p", { id: "description" }, tunnel.description ?? ""),
       createTable([
         ["State", createStateText(tunnel.state)],
-        ...(tunnel.customer ? [["Customer", createSelectionLink("search", tunnel.customer)]] : []),
+        ...(tunnel.customer ? [["Customer", createSelectionLink("search", CUSTOMER_PREFIX + tunnel.customer, tunnel.customer)]] : []),
         ["Tail-end", createSelectionLink("router", tunnel.tail_end)],
         ["Bandwidth", `${formatBandwidth(tunnel.bandwidth_mbps)} at priority ${tunnel.priority}`],
         ...(isUp ? [["Delay", formatDelay(tunnel.path_delay_us)]] : []),
@@ -121,8 +128,13 @@ async function loadRouter(name, { network }, signal) {
   const { status, error, links } = getEntry(network.routers, "router", name);
   const highlight = { ...NO_HIGHLIGHT, routers: [name] };
   if (!status) {
-    return { highlight, elements: [createElement("p", { className: "down" }, error)] };
+    const linkNames = [...network.links.values()].filter(({ a, b }) => [a, b].includes(name)).map((link) => link.name);
+    return {
+      highlight,
+      elements: [createElement("p", { className: "down" }, error), ...createLinkSection("Links", linkNames, network)],
+    };
   }
+  const isDrained = network.drains.some((drain) => drain.kind === "router" && drain.name === name);
   const { tunnels, errors } = await fetchTunnels([name], signal);
   tunnels.sort((first, second) => first.state.localeCompare(second.state) || first.name.localeCompare(second.name));
   return {
@@ -134,6 +146,7 @@ async function loadRouter(name, { network }, signal) {
       ]),
       createTable([
         ["State", status.ready ? createText("up", "ready") : createText("warning", status.not_ready_reason)],
+        ...(isDrained ? [["Drain", createText("warning", "drained")]] : []),
         ["Topology", status.topology_digest],
         ["Database", status.database_digest],
       ]),
@@ -145,7 +158,7 @@ async function loadRouter(name, { network }, signal) {
       ...createSection("Tunnels", tunnels, (tunnel) => [
         createSelectionLink("tunnel", `${name}/${tunnel.name}`, tunnel.name),
         tunnel.tail_end,
-        formatBandwidth(tunnel.bandwidth_mbps),
+        createText("nowrap", formatBandwidth(tunnel.bandwidth_mbps)),
         createStateText(tunnel.state),
       ]),
     ],
@@ -207,9 +220,9 @@ const LOADERS = {
   failures: loadFailures,
 };
 
-function createPanel({ kind, name }, elements, highlight = NO_HIGHLIGHT, time = null) {
+function createPanel({ kind, name }, elements, highlight = NO_HIGHLIGHT, time = null, dataTime = time) {
   const closeLink = createElement("a", { href: formatSelectionUrl(null), ariaLabel: "Close" }, "×");
-  const footer = time === null ? [] : [createElement("p", { className: "muted data-time" }, `As of ${formatTime(time)}`)];
+  const footer = time === null ? [] : [createElement("p", { className: "muted data-time" }, `As of ${formatTime(Math.min(time, dataTime))}`)];
   const title = kind === "failures" ? "Failures of the last day" : name;
   return { elements: [createElement("h2", {}, title, closeLink), ...elements, ...footer], highlight, time };
 }
@@ -220,9 +233,9 @@ export function createLoadingDetails(selection) {
 
 /** Returns {elements, highlight, time}, where `time` is that of the oldest data. A failure becomes a message. */
 export function loadDetails(selection, scene, signal) {
-  const { time } = scene.network; // Every loader reads it, and fetches only newer data.
+  const { time } = scene.network; // Every loader reads it. One that fetches older data returns `dataTime`.
   return LOADERS[selection.kind](selection.name, scene, signal).then(
-    ({ elements, highlight }) => createPanel(selection, elements, highlight, time),
+    ({ elements, highlight, dataTime }) => createPanel(selection, elements, highlight, time, dataTime),
     (error) => createPanel(selection, [createElement("p", { className: "down" }, error.message)], NO_HIGHLIGHT, time),
   );
 }

@@ -13,7 +13,7 @@ export function createText(className, text) {
 
 /** `state` is "up", "down", or another word, which is shown as a warning. */
 export function createStateText(state) {
-  return createText(["up", "down"].includes(state) ? state : "warning", state);
+  return createText(["up", "down"].includes(state) ? `${state} nowrap` : "warning", state);
 }
 
 export function createSelectionLink(kind, name, text = name) {
@@ -71,9 +71,9 @@ export function formatPercent(ratio) {
   return `${Math.round(100 * ratio)}%`;
 }
 
-export function formatBandwidth(mbps) {
+export function formatBandwidth(mbps, decimalCount = 2) {
   const [divisor, unit] = mbps >= 1e6 ? [1e6, "T"] : mbps >= 1e3 ? [1e3, "G"] : [1, "M"];
-  return `${Number((mbps / divisor).toFixed(2))}${unit}`;
+  return `${Number((mbps / divisor).toFixed(decimalCount))}${unit}`;
 }
 
 export function formatDelay(microseconds) {

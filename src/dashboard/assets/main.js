@@ -89,6 +89,10 @@ async function showSelection() {
     const selection = getSelection();
     showDetails(selection ? createLoadingDetails(selection) : { elements: [], highlight: NO_HIGHLIGHT });
     panel.scrollTop = 0;
+    // On a narrow screen the whole page scrolls.
+    if (selection && getElement("details").getBoundingClientRect().top < 0) {
+      getElement("search").scrollIntoView();
+    }
     if (await refreshDetails()) {
       map.revealHighlight();
     }

@@ -135,5 +135,6 @@ export function findCuts(network) {
       srlgs.push({ name, links });
     }
   }
-  return { srlgs, links: [...unexplained] };
+  // The only link of an SRLG may as well have failed by itself.
+  return { srlgs, links: [...unexplained, ...srlgs.flatMap(({ links }) => (links.length === 1 ? links : []))] };
 }

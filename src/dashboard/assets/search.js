@@ -1,13 +1,17 @@
 // Finds routers, links, SRLGs and tunnels by a part of their names, customers or descriptions, in any letter case.
 import { fetchView } from "./api.js";
 import {
-  createElement, createIncompleteNotice, createSection, createSelectionLink, createStateText, formatBandwidth, formatCount,
+  createElement, createIncompleteNotice, createSection, createSelectionLink, createStateText, createText, formatBandwidth,
+  formatCount,
 } from "./elements.js";
 
 /** Lists the tunnels that are down, at one head-end if its name follows. No name contains a colon. */
 export const DOWN_QUERY = "state:down";
 /** The same for the protected tunnels that have no standby path. */
 export const STANDBY_QUERY = "standby:missing";
+
+/** Precedes the whole name of a customer. */
+export const CUSTOMER_PREFIX = "customer:";
 
 const lacksStandby = (tunnel) => tunnel.protection === "standby" && tunnel.standby_path.length === 0;
 const STATE_QUERIES = new Map([
@@ -81,7 +85,7 @@ function createTunnelList(tunnels, query) {
       .filter(Boolean)
       .map((text) => createElement("p", { className: "muted" }, text));
     const title = createElement("div", {}, createSelectionLink("tunnel", reference), ...excerpt);
-    return [title, formatBandwidth(mbps), createStateText(state)];
+    return [title, createText("nowrap", formatBandwidth(mbps)), createStateText(state)];
   };
   return createSection("Matching tunnels", tunnels, createCells, MAX_MATCH_COUNT);
 }
@@ -118,7 +122,9 @@ export async function loadMatches(query, { network, topology }, signal) {
   const rankTunnel = ({ name, reference, customer, description }) => Math.min(
     rankName(name), rankName(reference), Math.min(rankName(customer), rankName(description)) + DESCRIPTION_PENALTY,
   );
-  const tunnels = rankMatches(result.tunnels, stateQuery ? (tunnel) => (stateQuery.isMatch(tunnel) ? 0 : NO_MATCH) : rankTunnel);
+  const hasCustomer = ({ customer }) => (CUSTOMER_PREFIX + customer).toLowerCase() === query.toLowerCase();
+  const isMatch = query.startsWith(CUSTOMER_PREFIX) ? hasCustomer : stateQuery?.isMatch;
+  const tunnels = rankMatches(result.tunnels, isMatch ? (tunnel) => (isMatch(tunnel) ? 0 : NO_MATCH) : rankTunnel);
   const sections = rankMatches([
     [routers.bestRank, createNameList("Matching routers", "router", routers.items)],
     [links.bestRank, createNameList("Matching links", "link", links.items)],

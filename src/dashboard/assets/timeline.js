@@ -56,7 +56,7 @@ function createAxis({ failures, from_unix_us: from, to_unix_us: to }, selected) 
 /** The share of the failure's tunnels that are up again. Time is logarithmic, so a slow tail hides no repair. */
 function createCurve({ curve, tunnel_count: count, start_unix_us: start, end_unix_us: end }, now) {
   const bottom = 62;
-  const lastUs = Math.max((end ?? now) - start, 10_000);
+  const lastUs = Math.max(end === null ? now - start : curve.at(-1).elapsed_us, 10_000);
   const [firstDecade, lastDecade] = [3, Math.ceil(Math.log10(lastUs))]; // From 1 ms.
   const getX = (elapsedUs) => (PLOT.left + (PLOT.right - PLOT.left) *
     Math.max(Math.log10(elapsedUs) - firstDecade, 0) / (lastDecade - firstDecade)).toFixed(1);
@@ -80,16 +80,30 @@ function createNameLinks(kind, names) {
   return names.length > MAX_NAME_COUNT ? [...links, `and ${formatCount(names.length - MAX_NAME_COUNT)} more `] : links;
 }
 
-function createFailureCells(failure, now) {
-  const { start_unix_us: start, end_unix_us: end, down_tunnel_count: downCount } = failure;
-  const times = [["median", failure.median_us], ["p99", failure.p99_us], ["longest", end && end - start]]
+/** The failure of one link shows no more than that, so only an SRLG without other links heads it. */
+function createFailedElements({ cause, routers, srlgs, links, head_ends: headEnds }, network) {
+  const failedSrlgs = srlgs.filter((name) => links.length > 1 || network.srlgs.get(name)?.length === 1);
+  const otherSrlgs = srlgs.filter((name) => !failedSrlgs.includes(name));
+  return [
+    ...createNameLinks("router", cause === "head_end_down" ? headEnds : routers),
+    ...createNameLinks("srlg", failedSrlgs),
+    ...createNameLinks("link", links),
+    ...(otherSrlgs.length > 0 ? [createText("muted", "in "), ...createNameLinks("srlg", otherSrlgs)] : []),
+  ];
+}
+
+function createFailureCells(failure, now, network) {
+  const { start_unix_us: start, down_tunnel_count: downCount, deleted_tunnel_count: deletedCount } = failure;
+  const longest = downCount === 0 && failure.median_us !== null ? failure.curve.at(-1).elapsed_us : null;
+  const times = [["median", failure.median_us], ["p99", failure.p99_us], ["longest", longest]]
     .filter(([, time]) => time !== null).map(([title, time]) => `${title} ${formatDuration(time)}`);
+  const cause = failure.routers.length > 0 ? "router failure" : failure.cause;
   return [createElement("div", { className: "failure" },
-    createElement("p", {}, createSelectionLink("failures", start, formatTime(start / 1000)), ` ${failure.cause}`),
-    createElement("p", {}, ...createNameLinks("srlg", failure.srlgs), ...createNameLinks("link", failure.links),
-      ...createNameLinks("router", failure.cause === "head_end_down" ? failure.head_ends : [])),
+    createElement("p", {}, createSelectionLink("failures", start, formatTime(start / 1000)), ` ${cause}`),
+    createElement("p", {}, ...createFailedElements(failure, network)),
     createElement("p", { className: "muted" }, describeSize(failure),
-      createText("down", downCount > 0 ? ` · ${formatCount(downCount)} still down` : "")),
+      createText("down", downCount > 0 ? ` · ${formatCount(downCount)} still down` : ""),
+      deletedCount > 0 ? ` · ${formatCount(deletedCount)} deleted while down` : ""),
     createElement("p", { className: "muted" }, times.join(" · ")),
     createCurve(failure, now))];
 }
@@ -115,15 +129,16 @@ export async function loadFailures(name, scene, signal) {
   const timeline = await fetchView(signal, "failures");
   const selected = findFailure(timeline.failures, Number(name));
   const shown = selected ? [selected] : [...timeline.failures].reverse();
-  const routers = selected?.cause === "head_end_down" ? selected.head_ends : [];
+  const routers = selected?.cause === "head_end_down" ? selected.head_ends : selected?.routers ?? [];
   return {
+    dataTime: timeline.to_unix_us / 1000,
     highlight: { routers, links: selected?.links ?? [], isDashed: true },
     elements: [
       ...createIncompleteNotice(describeGaps(timeline)),
       createAxis(timeline, selected),
       ...(selected ? [createElement("p", {}, createSelectionLink("failures", ALL_FAILURES, "All failures"))] : []),
       shown.length === 0 ? createElement("p", { className: "muted" }, "No outage is recorded.")
-        : createTable(shown, (failure) => createFailureCells(failure, timeline.to_unix_us), MAX_ROW_COUNT, "Failures"),
+        : createTable(shown, (failure) => createFailureCells(failure, timeline.to_unix_us, scene.network), MAX_ROW_COUNT, "Failures"),
     ],
   };
 }
