@@ -52,7 +52,7 @@ Lingering is the forwarder's job, because the router's table should not list hop
 ## The forwarder
 
 It speaks OpenFlow 1.4 itself, in about 300 lines. `ovs-ofctl` would be a process for each change. `libopenvswitch` would make Open vSwitch a build dependency, and has no stable interface.
-One bundle is in flight, and the changes that arrive meanwhile share the next. Prefixes and labels are in different tables, so a new path changes one flow.
+[Its verification of the switch](switch-verification.md) came later. One bundle is in flight, and the changes that arrive meanwhile share the next. Prefixes and labels are in different tables, so a new path changes one flow.
 
 ## The lab
 

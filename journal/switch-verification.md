@@ -38,9 +38,9 @@ A switch with the userspace datapath forwards nothing during a commit. `benchmar
 | | Longest gap in a drain and in its end | Lost packets |
 | --- | --- | --- |
 | 0.3.0 (`-O2`), one run | 3,310 and 7,862 ms | 14,400 |
-| No cookie mask, and bundles of 500, two runs | 12 to 22 ms. Without a change, 25 ms | 0 |
+| No cookie mask, and bundles of 500, five runs | 11 to 28 ms. Without a change, 14 and 25 ms | 0 |
 
-The two changes were not measured separately. Prefix flows stay in one bundle with the tunnel flows, because a part of them can send packets into a shorter prefix's tunnel.
+With 12,000 tunnels and the whole lab on 2 of those cores, one run had a gap of 74 ms, and no loss. The two changes were not measured separately. Prefix flows stay in one bundle with the tunnel flows, because a part of them can send packets into a shorter prefix's tunnel.
 A tunnel without a path now keeps its prefix flows and loses only its tunnel flow, so that a cut makes no such bundle.
 
 ## What a dead forwarder does to its tunnels
