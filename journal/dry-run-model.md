@@ -70,7 +70,7 @@ That seed no longer has this timing.
 
 When requests behind a cut of full links got [short waits](head-end-waits.md), 7 of 3,200 tables had a wrong certain row. The model now gives those requests their verdicts first, in some runs without any record in between,
 which fixed two. `apply` now also repeats a row for a change of its own wave, since a short wait outlasts only two links of a chain of releases. Two others that were traced had only requests with partners,
-whose waits are as before. `KnownSeedDryRuns.StillMissTheRefusalOfAMutualPair` expects the failure of one.
+whose waits are as before. One of those was [a bug of the router](bugs/former_partner_blocks_move.md).
 
 ### Random costs, and a victim on a drained link
 

@@ -4,4 +4,5 @@ Status: fixed
 - **Symptom:** A tunnel stayed up on a link that it excludes, after a swap with its partner had been cancelled.
 - **Cause:** The review of a moving tunnel is dropped because the end of its move schedules another. A cancelled swap ended the move without one.
 - **Fix:** The end of every partner's move schedules a review.
+- **On real processes:** the tunnel leaves the link as soon as the swap is canceled. Its partner then holds the bandwidth that the finder's script wanted to sell, so that script passes only without this step.
 - **Test:** `SetupTest.CanceledMoveOfAPartnerIsFollowedByAReview`.

@@ -1,5 +1,5 @@
 # postponed_restoration_loses_room_to_move
-Status: fixed
+Status: open for a new request of another head-end. Fixed otherwise
 - **Found by:** a tester, a model.
 - **Symptom:** A link returned, a move or a new request took it, and a saved tunnel stayed down.
 - **Cause:** Only restorations and reoptimization waited for links to stop returning.

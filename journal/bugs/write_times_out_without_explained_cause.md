@@ -4,6 +4,7 @@ Status: open
 - **Symptom:** "P2: no fault explains the error timeout of a write of r37/t19". The 503 says that r65 has not confirmed that its link has no room.
 - **Cause:** Not traced. The request's 5 s overlap kills, a pause and silent cuts at other routers, so the answer may be right and the checker wrong.
 - **Test:** `tests/known_issues/scripts/write_times_out_without_explained_cause.py`.
+- **Since then:** the first seed passes, which may be only a change of timing.
 - **A second seed:** In 21192443, each silent failure in a ring cuts off the router that would have reported the previous one, for the request's 5 s. The 503 names the topology poll.
 - **Attempt:** The checker excused that 503 if a link failure in the 2 s before the reply had cut a router off. A reviewer, a model, found that this could hide a stalled poll,
   or a broken fallback from polls to queries, so it was reverted. Why that fallback gave no verdict in this seed, with 33 routers, is not traced.

@@ -307,11 +307,18 @@ ExitStatus replace_replica(Application& application, const ReplaceOptions& optio
   };
   const StatusView status = poll_status(application, options.router, is_caught_up);
   record_rollout(application);
-  print_replicas(
-      application, status,
-      fmt::format("{} replaces {} as a replica of {}{}", options.new_replica, options.old_replica,
-                  options.router,
-                  is_caught_up(status) ? "" : ", but has not caught up yet. " + status.not_ready_reason));
+  std::string message = fmt::format("{} replaces {} as a replica of {}", options.new_replica,
+                                    options.old_replica, options.router);
+  if (!is_caught_up(status)) {
+    message += ", but has not caught up yet. " + status.not_ready_reason;
+    for (const ReplicaView& replica : status.replicas) {
+      if (!replica.is_connected && replica.name != options.new_replica) {
+        message +=
+            fmt::format("\nThe replacement also waits for {0}: start {0}, or replace it now", replica.name);
+      }
+    }
+  }
+  print_replicas(application, status, message);
   return is_caught_up(status) ? ExitStatus::kDone : ExitStatus::kFailed;
 }
 

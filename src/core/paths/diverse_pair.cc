@@ -223,6 +223,7 @@ class DiverseSetSearch {
     const PartnerQuery partner = make_query_(index);
     // The paths from which this one must be diverse, and the edges that the other new paths have filled.
     std::vector<std::pair<std::size_t, Risks>> obstacles;
+    obstacles.reserve(own_paths_.size() + partner.diverse_indexes.size());
     for (const OwnPath& own : own_paths_) {
       obstacles.emplace_back(own.index, own.risks[static_cast<std::size_t>(get_diversity(index))]);
     }

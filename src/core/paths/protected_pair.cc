@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <deque>
 #include <set>
 
 #include "core/paths/diverse_pair.h"
@@ -107,7 +108,7 @@ void reduce_preemption(PathFinder& finder, const BandwidthView& view, const Path
     }
     return edges;
   };
-  std::vector<std::set<EdgeIndex>> branches;
+  std::deque<std::set<EdgeIndex>> branches;  // Appending keeps references valid.
   const auto add_branches = [&](const std::set<EdgeIndex>& parent, std::span<const EdgeIndex> edges) {
     for (const EdgeIndex edge : edges) {
       std::set<EdgeIndex> branch = parent;
@@ -123,7 +124,7 @@ void reduce_preemption(PathFinder& finder, const BandwidthView& view, const Path
   // The caller has found no pair without preemption.
   for (std::size_t index = 0;
        index < branches.size() && best_edges.size() > 1 && finder.get_effort() < effort_limit; ++index) {
-    const std::set<EdgeIndex> branch = branches[index];
+    const std::set<EdgeIndex>& branch = branches[index];
     std::vector<EdgeIndex> excluded_edges(branch.begin(), branch.end());
     std::ranges::copy(query.excluded_edges, std::back_inserter(excluded_edges));
     PathQuery restricted = query;

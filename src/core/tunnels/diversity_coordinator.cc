@@ -23,6 +23,7 @@ void DiversityCoordinator::handle_lsp_added(const Tunnel& tunnel) {
 
 void DiversityCoordinator::wake_partners(Tunnel& tunnel) {
   tunnel.partner_cache.has_waiting_partner_ = false;
+  tunnel.partner_cache.risks_.reset();  // A new LSP may have other partners.
   for (Tunnel* partner : table_.find_partners(tunnel.id)) {
     queue_.count_improvement();
     reviews_.has_partner_change |= partner->lacks_standby();

@@ -107,6 +107,7 @@ TEST_F(TopologyPolls, QueriesReplacePollsThatKeepFailing) {
 TEST_F(TopologyPolls, ConfirmThatATailEndIsUnreachableWhileOtherLinksFlap) {
   constexpr int kFlappingLinkCount = 16;
   std::vector<ScenarioLink> links;
+  links.reserve(kFlappingLinkCount);
   for (int index = 0; index < kFlappingLinkCount; ++index) {
     links.push_back({.name = get_leaf("a", index) + "_" + get_leaf("b", index), .metric = 100, .delay = 5ms});
   }

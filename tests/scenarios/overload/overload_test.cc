@@ -447,8 +447,10 @@ TEST_F(OverloadTest, RequestThatTimesOutOnLateRoutersLeavesItsVictimUp) {
 }
 
 TEST_F(OverloadTest, PreemptingRequestGoesOnOnceItsHeadEndRunsOnTime) {
+  constexpr int kLinkCount = 20;
   std::vector<ScenarioLink> links;
-  for (int index = 0; index < 20; ++index) {
+  links.reserve(kLinkCount);
+  for (int index = 0; index < kLinkCount; ++index) {
     links.push_back({get_name(index) + get_name(index + 1)});
   }
   start_network(links);

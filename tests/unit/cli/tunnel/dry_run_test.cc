@@ -1,8 +1,6 @@
 // Each dry run is compared with the real run, which changes a simulated network.
 #include "cli/tunnel/dry_run.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "random_network.h"
 
 namespace pomona {
@@ -264,10 +262,8 @@ TEST(KnownSeedDryRuns, PredictARestoreThatOnceEndedBeforeItsVictimReturned) {
   EXPECT_EQ(RandomTableTrial(50'841, /*scale=*/1).run_trial().different_count, 0);
 }
 
-// An expected failure: see the open case in journal/dry-run-model.md.
-TEST(KnownSeedDryRuns, StillMissTheRefusalOfAMutualPair) {
-  EXPECT_NONFATAL_FAILURE(RandomTableTrial(15'100'465, /*scale=*/1).run_trial(),
-                          "t10 was predicted to be ok");
+TEST(KnownSeedDryRuns, AgreeOnATunnelWhosePartnerHasChanged) {
+  EXPECT_EQ(RandomTableTrial(15'100'465, /*scale=*/1).run_trial().different_count, 0);
 }
 
 TEST(KnownSeedDryRuns, AgreeOnAMutualPairWithAProtectedTunnel) {
