@@ -16,6 +16,10 @@ void merge_claim(LinkClaim& merged, const LinkClaim& claim) {
   merged.depth = claim.expiry > merged.expiry ? claim.depth : merged.depth;
   merged.expiry = std::max(merged.expiry, claim.expiry);
   merged.priority = std::min(merged.priority, claim.priority);
+  merged.covered_until = std::max(merged.covered_until, claim.covered_until);
+  if (claim.missing_mbps > 0 && (merged.missing_mbps == 0 || claim.missing_mbps < merged.missing_mbps)) {
+    merged.missing_mbps = claim.missing_mbps;
+  }
   if (claim.release_mbps > 0 && claim.release_priority <= merged.release_priority) {
     const Mbps earlier_mbps = claim.release_priority == merged.release_priority ? merged.release_mbps : 0;
     merged.release_mbps = std::min(earlier_mbps + claim.release_mbps, kMaxMbps);
@@ -25,7 +29,7 @@ void merge_claim(LinkClaim& merged, const LinkClaim& claim) {
 
 // The same for a later claim of the same sender, whose release replaces the earlier one.
 void renew_claim(LinkClaim& merged, const LinkClaim& claim) {
-  merged.release_mbps = 0;
+  merged.release_mbps = merged.missing_mbps = 0;
   merged.release_priority = kStandbyClaimPriority;
   merge_claim(merged, claim);
 }
@@ -64,6 +68,45 @@ void LinkClaims::send_claim(EdgeIndex edge, const LinkClaim& claim) {
   }
 }
 
+void LinkClaims::send_offer(EdgeIndex edge, Mbps offered_mbps) {
+  LinkClaim* claim = find_claim(edge);
+  if (claim == nullptr || claim->missing_mbps == 0 || offered_mbps == 0) {
+    return;
+  }
+  if (offered_mbps >= claim->missing_mbps) {
+    claim->covered_until = claim->expiry;
+  }
+  const auto [owner, link] = make_key(edge);
+  wire::DatagramPayload payload;
+  wire::LinkClaim& message = *payload.mutable_link_claim();
+  message.set_owner(to_integer(owner));
+  message.set_link(to_integer(link));
+  message.set_offering_head_end(to_integer(table_.get_own_id()));
+  message.set_offered_mbps(static_cast<std::uint32_t>(std::min(offered_mbps, kMaxMbps)));
+  ted_.send_datagram(owner, payload);
+}
+
+void LinkClaims::handle_offer(const EdgeKey& key, const wire::LinkClaim& message) {
+  const RouterId head_end{message.offering_head_end()};
+  const auto relayed = relayed_.find(key);
+  if (relayed == relayed_.end() || ted_.get_graph().find_node(head_end) == kNoNode) {
+    return;
+  }
+  offers_[{key, head_end}] = {message.offered_mbps(), get_now() + kLinkClaimLifetime};
+  if (const LinkClaim& claim = relayed->second; claim.covered_until <= get_now() && is_covered(key, claim)) {
+    unrelayed_.try_emplace(key, claim);
+  }
+}
+
+bool LinkClaims::is_covered(const EdgeKey& key, const LinkClaim& claim) const {
+  Mbps offered_mbps = 0;
+  for (auto offer = offers_.lower_bound({key, RouterId{}});
+       offer != offers_.end() && offer->first.first == key; ++offer) {
+    offered_mbps += get_now() < offer->second.expiry ? offer->second.bandwidth_mbps : 0;
+  }
+  return claim.missing_mbps > 0 && offered_mbps >= claim.missing_mbps && get_now() < claim.expiry;
+}
+
 bool LinkClaims::has_sent_claim(EdgeIndex edge) const {
   const auto claim = sent_.find(make_key(edge));
   return claim != sent_.end() && get_now() < claim->second.expiry;
@@ -80,14 +123,22 @@ void LinkClaims::handle_message(const wire::LinkClaim& message) {
   if (edge == kNoEdge || (!message.is_relayed() && key.first != table_.get_own_id())) {
     return;
   }
-  const LinkClaim claim{
+  if (!message.is_relayed() && message.offered_mbps() > 0) {
+    handle_offer(key, message);
+    return;
+  }
+  LinkClaim claim{
       get_now() + std::min<Duration>(std::chrono::milliseconds(message.lifetime_ms()), kLinkClaimLifetime),
       std::min<Priority>(message.priority(), kStandbyClaimPriority),
-      std::min(message.depth(), kMaxClaimDepth), message.release_mbps(), message.release_priority()};
+      std::min(message.depth(), kMaxClaimDepth),
+      message.release_mbps(),
+      message.release_priority(),
+      message.missing_mbps()};
   if (!message.is_relayed()) {
     merge_claim(unrelayed_[key], claim);
     return;
   }
+  claim.covered_until = message.is_covered() ? claim.expiry : TimePoint::min();
   LinkClaim& merged = received_[key];
   merged = get_now() < merged.expiry ? merged : LinkClaim();
   renew_claim(merged, claim);
@@ -103,7 +154,9 @@ LinkClaims::ClaimMap LinkClaims::select_news(ClaimMap claims, ClaimMap& sent) co
     const auto [last, is_new] = sent.insert(entry);
     const bool is_news = is_new || claim.expiry >= last->second.expiry + kClaimRepeatInterval ||
                          claim.priority < last->second.priority ||
-                         (claim.release_mbps > 0 && last->second.release_mbps == 0);
+                         (claim.release_mbps > 0 && last->second.release_mbps == 0) ||
+                         (claim.missing_mbps > 0 && last->second.missing_mbps == 0) ||
+                         (get_now() < claim.covered_until && last->second.covered_until <= get_now());
     if (is_news) {
       renew_claim(last->second, claim);
     }
@@ -114,6 +167,10 @@ LinkClaims::ClaimMap LinkClaims::select_news(ClaimMap claims, ClaimMap& sent) co
 
 void LinkClaims::queue_relays() {
   next_relay_time_ = get_now() + kMinRelayInterval;
+  absl::erase_if(offers_, [this](const auto& entry) { return entry.second.expiry <= get_now(); });
+  for (auto& [key, claim] : unrelayed_) {
+    claim.covered_until = is_covered(key, claim) ? claim.expiry : TimePoint::min();
+  }
   const ClaimMap claims = select_news(std::exchange(unrelayed_, {}), relayed_);
   if (claims.empty()) {
     return;
@@ -160,6 +217,8 @@ void LinkClaims::run_due_work() {
     message.set_release_mbps(static_cast<std::uint32_t>(claim.release_mbps));
     message.set_release_priority(claim.release_priority);
     message.set_depth(claim.depth);
+    message.set_missing_mbps(static_cast<std::uint32_t>(claim.missing_mbps));
+    message.set_is_covered(get_now() < claim.covered_until);
     ted_.send_datagram(destination, payload);
   }
 }

@@ -16,6 +16,13 @@ bool is_earlier_route(const Tunnel& tunnel, const Route& route) {
   return std::ranges::count(tunnel.earlier_paths.routes, route) > 0;
 }
 
+// A standby that has just returned to its earlier path has still taken free bandwidth.
+bool may_give_way(const Tunnel& tunnel, const Lsp& lsp, LspRole role, TimePoint now) {
+  return !tunnel.earlier_paths.routes.empty() &&
+         (!is_earlier_route(tunnel, lsp.route) ||
+          (role == LspRole::kStandby && now < tunnel.earlier_paths.change_time + kPathSettlingTime));
+}
+
 }  // namespace
 
 void PathRecovery::start_recovery() {
@@ -58,8 +65,10 @@ void PathRecovery::run_due_work() {
 // New claims cause a visit of only the tunnels that they concern.
 void PathRecovery::start_pass() {
   if (claims_.has_claimed_edges()) {
-    const std::vector<TunnelId> ids = table_.list_tunnels_on(claims_.take_claimed_edges());
+    const std::vector<EdgeIndex> edges = claims_.take_claimed_edges();
+    const std::vector<TunnelId> ids = table_.list_tunnels_on(edges);
     context_.budget.charge(ids.size());
+    send_offers(edges, ids);
     std::ranges::copy_if(ids, std::back_inserter(unvisited_), [this](TunnelId id) {
       return !table_.find(id)->earlier_paths.routes.empty() && displaced_.insert(id).second;
     });
@@ -72,6 +81,21 @@ void PathRecovery::start_pass() {
                            [this](TunnelId id) { return !displaced_.contains(id); });
     }
   }
+}
+
+void PathRecovery::send_offers(std::span<const EdgeIndex> edges, std::span<const TunnelId> ids) {
+  absl::flat_hash_map<EdgeIndex, Mbps> offered_mbps;
+  for (const TunnelId id : ids) {
+    const Tunnel& tunnel = *table_.find(id);
+    for (const LspRole role : {LspRole::kActive, LspRole::kStandby}) {
+      if (const Lsp* lsp = tunnel.find_lsp(role);
+          lsp != nullptr && may_give_way(tunnel, *lsp, role, get_now())) {
+        std::ranges::for_each(
+            lsp->edges, [&](EdgeIndex edge) { offered_mbps[edge] += lsp->demand->spec.bandwidth_mbps; });
+      }
+    }
+  }
+  std::ranges::for_each(edges, [&](EdgeIndex edge) { claims_.send_offer(edge, offered_mbps[edge]); });
 }
 
 std::vector<PathRecovery::Target> PathRecovery::list_targets(const Tunnel& tunnel) const {
@@ -93,8 +117,14 @@ std::vector<PathRecovery::Target> PathRecovery::list_targets(const Tunnel& tunne
     query.level = AdmissionLevel::kUnreservedOnly;
     const EdgeFilter filter(ted_.get_bandwidth(), query);
     Target& target = targets.emplace_back(Target{std::move(route), std::move(edges)});
-    std::ranges::copy_if(target.edges, std::back_inserter(target.full_edges),
-                         [&](EdgeIndex edge) { return filter.assess_edge(edge).rejection.has_value(); });
+    for (const EdgeIndex edge : target.edges) {
+      const EdgeVerdict verdict = filter.assess_edge(edge);
+      if (verdict.rejection) {
+        target.full_edges.push_back(edge);
+      }
+      const bool is_new = std::ranges::count(query.credits, edge, &Credit::edge) == 0;
+      target.is_degraded |= verdict.is_congested || (is_new && ted_.get_graph().get_edge(edge).is_unstable);
+    }
   }
   return targets;
 }
@@ -159,7 +189,7 @@ LinkClaim* PathRecovery::find_claim(const Lsp& lsp, std::span<const EdgeIndex> k
   LinkClaim* best_claim = nullptr;
   for (const EdgeIndex edge : lsp.edges) {
     if (LinkClaim* claim = claims_.find_claim(edge);
-        claim != nullptr && std::ranges::count(kept_edges, edge) == 0 &&
+        claim != nullptr && get_now() < claim->covered_until && std::ranges::count(kept_edges, edge) == 0 &&
         (best_claim == nullptr || std::tie(claim->release_mbps, claim->expiry) >
                                       std::tie(best_claim->release_mbps, best_claim->expiry))) {
       best_claim = claim;
@@ -189,7 +219,7 @@ bool PathRecovery::visit_displaced_tunnel(Tunnel& tunnel) {
       moves_standby = is_diverse_from_active(tunnel, target);
       claim = moves_standby || is_active_displaced ? find_claim(*standby, target.edges) : nullptr;
     }
-    if (claim == nullptr) {
+    if (claim == nullptr || target.is_degraded) {
       continue;
     }
     is_waiting = true;
@@ -201,8 +231,8 @@ bool PathRecovery::visit_displaced_tunnel(Tunnel& tunnel) {
       return true;
     }
   }
-  return (is_active_displaced && leave_claimed_link(tunnel, LspRole::kActive)) ||
-         leave_claimed_link(tunnel, LspRole::kStandby) || is_waiting;
+  return leave_claimed_link(tunnel, LspRole::kActive) || leave_claimed_link(tunnel, LspRole::kStandby) ||
+         is_waiting;
 }
 
 // The claim may be in vain, so the tunnel looks for a shorter path once it has ended.
@@ -217,15 +247,14 @@ void PathRecovery::schedule_reoptimization(Tunnel& tunnel, TimePoint time) {
 bool PathRecovery::leave_claimed_link(Tunnel& tunnel, LspRole role) {
   const Lsp* lsp = tunnel.find_lsp(role);
   LinkClaim* claim = lsp != nullptr ? find_claim(*lsp, {}) : nullptr;
-  if (claim == nullptr || claim->release_mbps == 0 ||
-      (is_earlier_route(tunnel, lsp->route) &&
-       tunnel.earlier_paths.change_time + kPathSettlingTime <= get_now())) {
+  if (claim == nullptr || claim->release_mbps == 0 || !may_give_way(tunnel, *lsp, role, get_now())) {
     return false;
   }
   const bool is_standby = role == LspRole::kStandby;
   TunnelQuery query(*this, tunnel, *tunnel.saved);
   query.add_diversity();
   query.exclude_edges(claims_.list_claimed_edges());
+  query.level = AdmissionLevel::kUncongested;
   const Lsp* other = tunnel.find_lsp(is_standby ? LspRole::kActive : LspRole::kStandby);
   if (const std::optional<Path> path = find_disjoint_path(ted_.get_finder(), ted_.get_bandwidth(), query,
                                                           other != nullptr ? other->edges : EdgeList())) {
@@ -282,6 +311,8 @@ void PathRecovery::claim_full_edges(const Tunnel& tunnel, const Target& target, 
     }
     if (missing_mbps > 0 || claims_.has_sent_claim(edge)) {
       claim.release_mbps = needs_release ? missing_mbps : 0;
+      claim.missing_mbps = missing_mbps;
+      claim.covered_until = TimePoint::min();
       claims_.send_claim(edge, claim);
     }
   }

@@ -35,15 +35,18 @@ class PathRecovery : HeadEndPart {
     Route route;
     EdgeList edges;
     EdgeList full_edges;
+    bool is_degraded = false;  // It has a link that is unstable or would be congested, so no LSP moves to it.
   };
 
   void start_pass();
+  // `ids` are the tunnels on the claimed `edges`.
+  void send_offers(std::span<const EdgeIndex> edges, std::span<const TunnelId> ids);
   // These two return whether the tunnel needs another visit.
   [[nodiscard]] bool visit_lost_tunnel(Tunnel& tunnel);
   [[nodiscard]] bool visit_displaced_tunnel(Tunnel& tunnel);
   [[nodiscard]] std::vector<Target> list_targets(const Tunnel& tunnel) const;
   [[nodiscard]] bool is_diverse_from_active(const Tunnel& tunnel, const Target& target) const;
-  // Returns the claim for a link of `lsp` that is not among `kept_edges`, or nullptr.
+  // Returns the covered claim for a link of `lsp` that is not among `kept_edges`, or nullptr.
   [[nodiscard]] LinkClaim* find_claim(const Lsp& lsp, std::span<const EdgeIndex> kept_edges) const;
   void recover_down_tunnel(Tunnel& tunnel, std::span<const Target> targets);
   // Moves the tunnel to `target`, or else makes `claim` for its full links.

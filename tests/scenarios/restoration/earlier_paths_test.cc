@@ -50,6 +50,7 @@ TEST_F(EarlierPath, TunnelLeavesThePathOfALateHeadEnd) {
   EXPECT_EQ(get_down_count("a/small"), down_count);
 
   // The earlier path outlives a crash of the head-end that has left it.
+  run_for(4min);  // An earlier second loss would make the links of b unstable.
   kill_routers("b");
   run_for(5s);
   restart_router("a");
@@ -95,6 +96,76 @@ TEST_F(EarlierPath, StandbyReturnsAheadOfReoptimizationsAfterACrash) {
   wait_for_convergence();
   EXPECT_THAT(get_tunnel("a/bank").standby_path, ElementsAre("am", "mz"));
   EXPECT_THAT(get_path("h/low"), ElementsAre("hz"));
+}
+
+TEST_F(EarlierPath, ThatIsCongestedGetsNoTunnelBack) {
+  start_network({{"az1", 1000, 10, 1ms, {}, {"red"}}, {"az2", 1000, 20}, {"ya", 1000, 100}, {"yw"}, {"wz"}});
+  add_tunnel("a/video", {.tail_end = "z", .bandwidth_mbps = 600, .constraints = {.max_hops = 1}});
+  TunnelSpec spec = make_protected_spec("z", 600);
+  spec.constraints.exclude_admin_groups = {"red"};
+  add_tunnel("y/bank", spec);
+  cut_link("ya");
+  run_for(2s);
+  set_load("az1", 900);
+  run_for(15s);
+  ASSERT_THAT(get_path("a/video"), ElementsAre("az2"));
+  repair_link("ya");
+  wait_for_convergence();
+  EXPECT_THAT(get_path("a/video"), ElementsAre("az2"));
+}
+
+// y/bulk is down, and needs 600 of the 1000 Mbit/s of the link `azspare` once `ya` is repaired.
+class ClaimedLink : public EarlierPath {
+ protected:
+  void start_with_down_tunnel(std::vector<ScenarioLink> links) {
+    links.insert(links.end(), {{"azspare", 1000, 30}, {"ya"}, {"yw", 1}, {"wz", 1}});
+    start_network(links);
+    add_tunnel("y/bulk", {.tail_end = "z", .bandwidth_mbps = 600});
+    cut_link("ya");
+  }
+};
+
+TEST_F(ClaimedLink, KeepsAStandbyWhoseBandwidthCannotSuffice) {
+  start_with_down_tunnel({{"az1", 100, 10}, {"az2", 100, 15}});
+  add_tunnel("a/voice", make_protected_spec("z", 10));
+  add_tunnel("a/new", {.tail_end = "z", .bandwidth_mbps = 700});
+  cut_link("az2");
+  run_for(3s);
+  repair_link("ya");
+  for (int step = 0; step < 100; ++step) {
+    ASSERT_THAT(get_tunnel("a/voice").standby_path, ElementsAre("azspare"));
+    run_for(100ms);
+  }
+}
+
+TEST_F(ClaimedLink, IsLeftByTheStandbysOfTwoHeadEndsThatSufficeTogether) {
+  start_with_down_tunnel(
+      {{"bz1", 500, 10}, {"bz2", 500, 15}, {"ba", 500}, {"cz1", 500, 10}, {"cz2", 500, 15}, {"ca", 500}});
+  add_tunnel("b/t", make_protected_spec("z", 450));
+  add_tunnel("c/t", make_protected_spec("z", 450));
+  cut_link("bz2");
+  cut_link("cz2");
+  run_for(3s);
+  ASSERT_EQ(get_link("azspare").reserved_mbps, 900);
+  repair_link("ya");
+  wait_for_convergence();
+  EXPECT_TRUE(get_tunnel("y/bulk").is_up);
+}
+
+TEST_F(ClaimedLink, IsNotLeftForAnUnstableLink) {
+  start_with_down_tunnel({{"az1", 500, 10}});
+  add_tunnel("a/voice", {.tail_end = "z", .bandwidth_mbps = 500});
+  for (int count = 0; count < 2; ++count) {
+    cut_link("az1");
+    run_for(500ms);
+    repair_link("az1");
+    run_for(1s);
+  }
+  run_for(5s);
+  ASSERT_THAT(get_path("a/voice"), ElementsAre("azspare"));
+  repair_link("ya");
+  wait_for_convergence();
+  EXPECT_THAT(get_path("a/voice"), ElementsAre("azspare"));
 }
 
 TEST_F(EarlierPath, OfADownTunnelOutlivesACrash) {
