@@ -22,4 +22,7 @@ A standby follows the same rules. It is the one LSP that can be released without
 
 Displaced tunnels that are up can hold each other's earlier paths. Such a cycle needs a break before the make, which only `apply BACKUP --return-to-paths` does. A tunnel first tries any path without claimed links, which ends some cycles.
 
-We restarted all routers of random, very full networks of 5 to 10 routers in the simulator, with random gaps. A tunnel stayed down in 55 of 1,000 networks. We did not measure 0.3.0 on them, and traced only a few of the 55.
+We restarted all routers of random, very full networks of 5 to 10 routers in the simulator, with random gaps. A tunnel stayed down in 68 of 1,000 networks. We did not measure 0.3.0 on them, and traced only a few of the 68.
+It was 52 while a standby on its own earlier path could be released too. That also took standby paths for tunnels that had been down for long, so it was dropped.
+
+The offers are compared link by link, and include LSPs that turn out to have nowhere to go. So a claim can still move a tunnel, or release a standby, in vain.

@@ -16,11 +16,8 @@ bool is_earlier_route(const Tunnel& tunnel, const Route& route) {
   return std::ranges::count(tunnel.earlier_paths.routes, route) > 0;
 }
 
-// A standby that has just returned to its earlier path has still taken free bandwidth.
-bool may_give_way(const Tunnel& tunnel, const Lsp& lsp, LspRole role, TimePoint now) {
-  return !tunnel.earlier_paths.routes.empty() &&
-         (!is_earlier_route(tunnel, lsp.route) ||
-          (role == LspRole::kStandby && now < tunnel.earlier_paths.change_time + kPathSettlingTime));
+bool is_displaced(const Tunnel& tunnel, const Lsp* lsp) {
+  return lsp != nullptr && !tunnel.earlier_paths.routes.empty() && !is_earlier_route(tunnel, lsp->route);
 }
 
 }  // namespace
@@ -88,8 +85,7 @@ void PathRecovery::send_offers(std::span<const EdgeIndex> edges, std::span<const
   for (const TunnelId id : ids) {
     const Tunnel& tunnel = *table_.find(id);
     for (const LspRole role : {LspRole::kActive, LspRole::kStandby}) {
-      if (const Lsp* lsp = tunnel.find_lsp(role);
-          lsp != nullptr && may_give_way(tunnel, *lsp, role, get_now())) {
+      if (const Lsp* lsp = tunnel.find_lsp(role); is_displaced(tunnel, lsp)) {
         std::ranges::for_each(
             lsp->edges, [&](EdgeIndex edge) { offered_mbps[edge] += lsp->demand->spec.bandwidth_mbps; });
       }
@@ -207,8 +203,8 @@ bool PathRecovery::visit_displaced_tunnel(Tunnel& tunnel) {
   if (!tunnel.is_idle()) {
     return true;
   }
-  const bool is_active_displaced = !is_earlier_route(tunnel, tunnel.active->route);
-  const bool is_standby_displaced = standby != nullptr && !is_earlier_route(tunnel, standby->route);
+  const bool is_active_displaced = is_displaced(tunnel, tunnel.find_lsp(LspRole::kActive));
+  const bool is_standby_displaced = is_displaced(tunnel, standby);
   bool is_waiting = false;
   for (const Target& target :
        is_active_displaced || is_standby_displaced ? list_targets(tunnel) : std::vector<Target>()) {
@@ -246,8 +242,8 @@ void PathRecovery::schedule_reoptimization(Tunnel& tunnel, TimePoint time) {
 // links, and without one a protected tunnel gives it up.
 bool PathRecovery::leave_claimed_link(Tunnel& tunnel, LspRole role) {
   const Lsp* lsp = tunnel.find_lsp(role);
-  LinkClaim* claim = lsp != nullptr ? find_claim(*lsp, {}) : nullptr;
-  if (claim == nullptr || claim->release_mbps == 0 || !may_give_way(tunnel, *lsp, role, get_now())) {
+  LinkClaim* claim = is_displaced(tunnel, lsp) ? find_claim(*lsp, {}) : nullptr;
+  if (claim == nullptr || claim->release_mbps == 0) {
     return false;
   }
   const bool is_standby = role == LspRole::kStandby;

@@ -248,6 +248,7 @@ void TunnelLifecycle::hold_down(Tunnel& tunnel, bool is_changed, Route route) {
   if (is_changed || tunnel.active) {
     take_down(tunnel, {ChangeCause::kRequest, {ReasonCode::kHeldDown, "a restore holds the tunnel down"}});
   }
+  tunnel.earlier_paths = {};
   const TimePoint end_time = get_now() + (route.empty() ? kHoldDownTime : kShortHoldDownTime);
   restart_restoration(tunnel, std::move(route), end_time);
 }

@@ -152,6 +152,29 @@ TEST_F(ClaimedLink, IsLeftByTheStandbysOfTwoHeadEndsThatSufficeTogether) {
   EXPECT_TRUE(get_tunnel("y/bulk").is_up);
 }
 
+TEST_F(ClaimedLink, KeepsTheStandbyThatHadItBeforeAllRoutersStopped) {
+  start_with_down_tunnel({{"az1"}});
+  add_tunnel("a/voice", make_protected_spec("z", 500));
+  repair_link("ya");
+  run_for(35s);
+  kill_routers("awyz");
+  run_for(1s);
+  start_routers("awyz");
+  wait_for_convergence();
+  EXPECT_THAT(get_tunnel("a/voice").standby_path, ElementsAre("azspare"));
+}
+
+TEST_F(ClaimedLink, DoesNotEndAHoldDownWhenItReturns) {
+  start_with_down_tunnel({});
+  run_for(3s);
+  ASSERT_TRUE(run_command("y", PutTunnel{.name = "bulk",
+                                         .spec = get_tunnel("y/bulk").spec,
+                                         .restore = RestoreOptions{.hold_down = true}}));
+  repair_link("ya");
+  run_for(8s);
+  EXPECT_FALSE(get_tunnel("y/bulk").is_up);
+}
+
 TEST_F(ClaimedLink, IsNotLeftForAnUnstableLink) {
   start_with_down_tunnel({{"az1", 500, 10}});
   add_tunnel("a/voice", {.tail_end = "z", .bandwidth_mbps = 500});
