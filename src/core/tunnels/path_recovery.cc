@@ -16,8 +16,12 @@ bool is_earlier_route(const Tunnel& tunnel, const Route& route) {
   return std::ranges::count(tunnel.earlier_paths.routes, route) > 0;
 }
 
+// The active LSP that an operator has chosen stays.
 bool is_displaced(const Tunnel& tunnel, const Lsp* lsp) {
-  return lsp != nullptr && !tunnel.earlier_paths.routes.empty() && !is_earlier_route(tunnel, lsp->route);
+  const bool is_pinned =
+      tunnel.standby && tunnel.standby->is_pinned && lsp == tunnel.find_lsp(LspRole::kActive);
+  return lsp != nullptr && !is_pinned && !tunnel.earlier_paths.routes.empty() &&
+         !is_earlier_route(tunnel, lsp->route);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // A refusal or a preemption rests on what the owners of the links hold, however stale the database is.
+#include "core/wire/frame.pb.h"
 #include "scenario.h"
 
 namespace pomona {
@@ -158,6 +159,15 @@ TEST_F(TimeoutOfARefusal, NamesTheOwnerThatDoesNotReply) {
   add_tunnel("x/victim", {.tail_end = "z", .bandwidth_mbps = 1000});
   add_tunnel("b/full", {.tail_end = "z", .bandwidth_mbps = 1000});
   wait_for_convergence();
+  // Any reply of b since the request's arrival would confirm the refusal.
+  get_network().set_output_hook([](const std::string& router, Output& output) {
+    for (LinkFrame& link_frame : output.link_frames) {
+      if (wire::Frame frame; router == "b" && frame.ParseFromString(link_frame.bytes)) {
+        frame.clear_datagrams();
+        link_frame.bytes = frame.SerializeAsString();
+      }
+    }
+  });
   const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
   run_for(400ms);
   // Its claim leaves the room on "az" undecided.

@@ -415,6 +415,8 @@ TEST_F(OverloadTest, RequestThatTimesOutOnLateRoutersLeavesItsVictimUp) {
   constexpr int kLinkCount = 18;
   std::vector<ScenarioLink> links;
   std::vector<std::string> routers{"a"};
+  links.reserve(kLinkCount);
+  routers.reserve(kLinkCount + 1);
   for (int index = 1; index <= kLinkCount; ++index) {
     links.push_back({routers.back() + get_name(index), index == kLinkCount ? 100 : 1000});
     routers.push_back(get_name(index));
