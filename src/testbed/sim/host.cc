@@ -95,6 +95,12 @@ void SimulatedHost::start_liveness_thread() {
         callbacks_.send_liveness_datagram(entry->first, session, bytes);
       }
     }
+    // The CPU model has no priorities, so this ends only a wait that stall_loop has begun.
+    if (output.is_loop_urgent && machine_ == nullptr && stall_start_ != kNever &&
+        stall_ == LoopStall::kWaitsForCore) {
+      busy_until_ = environment_.scheduler.get_time();
+      schedule_slice(busy_until_);
+    }
     if (output.wakes_loop) {
       post_input(kLivenessSource, [](Router& /*router*/) {});
     }

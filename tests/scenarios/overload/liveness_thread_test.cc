@@ -65,6 +65,16 @@ TEST_F(LivenessThreadTest, CutBehindLateLoopsEndsTheEvidenceInTime) {
   repair_link("cd");
 }
 
+TEST_F(LivenessThreadTest, LateHeadEndPublishesAnExpiryInTime) {
+  start_chain(3);
+  stall_loops("ab", 4s);
+  cut_link("bc", CutMode::kSilent);
+  run_for(1950ms);
+  EXPECT_EQ(get_down_count("a/t"), 1);
+  run_for(3s);
+  repair_link("bc");
+}
+
 TEST_F(LivenessThreadTest, HungLoopEndsTheEvidenceInTimeAndThenItsAdjacencies) {
   start_chain(3);
   allow_violations("lost its path");
