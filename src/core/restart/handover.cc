@@ -104,14 +104,14 @@ tl::expected<void, std::string> import_handover(const HandoverModules& modules, 
         // that its graph gains move none.
         modules.link_state.reconfigure(modules.settings);
         callbacks.propagate_graph_changes();
+        // The reservations have not changed so far. The head-end releases those of a path that has broken.
+        std::erase_if(modules.context.output.events,
+                      [](const Event& event) { return std::holds_alternative<LedgerEvent>(event); });
         return modules.head_end.import_tunnels(*handover);
       })
       .map([&] {
         import_relief(modules, *handover);
         modules.forwarding.import_state(*handover);
-        // The reservations have not changed.
-        std::erase_if(modules.context.output.events,
-                      [](const Event& event) { return std::holds_alternative<LedgerEvent>(event); });
       });
 }
 
