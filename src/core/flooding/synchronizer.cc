@@ -39,7 +39,14 @@ void Synchronizer::reconfigure(const RouterSettings& settings) {
   max_small_network_size_ = settings.max_small_network_size;
 }
 
+bool Synchronizer::is_database_loaded() const {
+  return database_.has_own_adjacency() && is_topology_loaded();
+}
+
 void Synchronizer::update_network_size() {
+  if (offered_router_count_ != 0 && is_database_loaded()) {
+    offered_router_count_ = 0;
+  }
   const std::uint32_t router_count = estimate_router_count();
   if (std::exchange(is_network_large_, router_count > max_small_network_size_) || !is_network_large_) {
     return;
@@ -133,6 +140,9 @@ tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& nei
   if (batch.offered_router_count() != 0) {
     neighbor.offered_router_count = batch.offered_router_count();
     choose_source();
+    if (!is_database_loaded()) {
+      offered_router_count_ = std::max(offered_router_count_, neighbor.offered_router_count);
+    }
   }
   for (const std::uint64_t router : batch.requested_origins()) {
     if (const OriginIndex origin = database_.find_origin(RouterId{router}); origin != kNoOrigin) {
@@ -316,11 +326,8 @@ bool Synchronizer::is_aged(const Record& record) const {
 }
 
 std::uint32_t Synchronizer::estimate_router_count() const {
-  auto count = static_cast<std::uint32_t>(database_.get_graph().get_nodes().size());
-  for (const FloodingNeighbor& neighbor : neighbors_) {
-    count = std::max(count, neighbor.offered_router_count);
-  }
-  return count;
+  return std::max(static_cast<std::uint32_t>(database_.get_graph().get_nodes().size()),
+                  offered_router_count_);
 }
 
 void Synchronizer::choose_source() {

@@ -80,7 +80,8 @@ class Synchronizer {
                            RecordVersion version);
   void complete_request(RecordKind kind, RouterId router, RecordVersion version);
   [[nodiscard]] bool is_aged(const Record& record) const;
-  // The number of routers in the own graph or in a neighbor's offer, whichever is larger.
+  [[nodiscard]] bool is_database_loaded() const;
+  // The number of routers in the own graph or `offered_router_count_`, whichever is larger.
   [[nodiscard]] std::uint32_t estimate_router_count() const;
   // Accepts one neighbor's offer, unless the database is complete enough for the tree to bring the rest.
   void choose_source();
@@ -91,6 +92,9 @@ class Synchronizer {
   Database& database_;
   Duration record_max_age_{};
   std::size_t max_small_network_size_ = RouterSettings{}.max_small_network_size;
+  // The highest offer of a neighbor, until the database is loaded. Routers would otherwise pass an old count
+  // on.
+  std::uint32_t offered_router_count_ = 0;
   bool is_network_large_ = false;
   std::vector<FloodingNeighbor> neighbors_;
   std::vector<LinkId> links_;      // Those of `neighbors_`, so that a lookup reads one cache line.

@@ -1,4 +1,5 @@
 // What a network does differently above RouterSettings::max_small_network_size routers.
+#include "core/wire/frame.pb.h"
 #include "scenario.h"
 
 namespace pomona {
@@ -70,6 +71,25 @@ TEST_F(LargeNetwork, LargerChangeDoesNotWait) {
 
 TEST_F(LargeNetwork, NoChangeWaitsInASmallOne) {
   start_line(/*max_small_network_size=*/5);
+  run_churn(3s);
+  add_tunnel("b/small", {.tail_end = "c", .bandwidth_mbps = 100});
+  run_churn(1s);
+  EXPECT_EQ(get_free_mbps_at_a(), 9'900);
+}
+
+TEST_F(LargeNetwork, RestartedRouterKeepsNoSizeThatANeighborHasOffered) {
+  start_line(/*max_small_network_size=*/5);
+  get_network().set_output_hook([](const std::string& router, Output& output) {
+    for (LinkFrame& link_frame : output.link_frames) {
+      if (wire::Frame frame;
+          router == "c" && frame.ParseFromString(link_frame.bytes) && frame.flooding().has_topology()) {
+        frame.mutable_flooding()->mutable_topology()->set_offered_router_count(6);
+        link_frame.bytes = frame.SerializeAsString();
+      }
+    }
+  });
+  restart_router("b");
+  wait_for_convergence();
   run_churn(3s);
   add_tunnel("b/small", {.tail_end = "c", .bandwidth_mbps = 100});
   run_churn(1s);
