@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <ranges>
 #include <utility>
 
 #include "core/database/index_allocation.h"
@@ -91,6 +92,12 @@ void Database::prefetch_origins(RecordKind kind, std::span<const std::uint64_t> 
 }
 
 std::vector<RecordKey> Database::age_records(TimePoint now, Duration max_age) {
+  // Reachability changes without a record of a neighbor.
+  std::vector<NodeIndex> deferred_nodes;
+  std::ranges::copy(deferred_topologies_ | std::views::keys, std::back_inserter(deferred_nodes));
+  std::ranges::sort(deferred_nodes);
+  apply_deferred_topologies(std::move(deferred_nodes));
+
   std::vector<RecordKey> returned_records;
   std::vector<OriginIndex> returned_origins;
   std::ranges::set_difference(aging_origins_, get_unreachable_origins(),
@@ -238,16 +245,19 @@ tl::expected<OriginIndex, std::string> Database::apply_topology(RouterId router,
   return index;
 }
 
-bool Database::is_contradicted(NodeIndex node, const TopologyContent& content) const {
+bool Database::is_contradicted(NodeIndex node, const TopologyContent& content) {
   const auto is_usable = [this](EdgeIndex edge) { return graph_.get_edge(edge).is_usable; };
-  const auto is_confirmed = [this](const AdvertisedLink& link) {
-    const EdgeIndex reverse = graph_.find_edge(graph_.find_node(make_router_id(link.settings.neighbor)),
-                                               make_link_id(link.settings.name));
+  if (std::ranges::none_of(graph_.get_node(node).out_edges, is_usable)) {
+    return false;
+  }
+  return std::ranges::none_of(content.links, [&](const AdvertisedLink& link) {
+    const NodeIndex neighbor = graph_.find_node(make_router_id(link.settings.neighbor));
+    const EdgeIndex reverse = graph_.find_edge(neighbor, make_link_id(link.settings.name));
+    // A dead neighbor's record confirms an old one for good. A usable link spares the search.
     return link.adjacency_id != 0 && reverse != kNoEdge &&
-           graph_.get_details(reverse).adjacency_id == link.adjacency_id;
-  };
-  return std::ranges::any_of(graph_.get_node(node).out_edges, is_usable) &&
-         std::ranges::none_of(content.links, is_confirmed);
+           graph_.get_details(reverse).adjacency_id == link.adjacency_id &&
+           (is_usable(reverse) || is_reachable(neighbor) || !is_reachable(node));
+  });
 }
 
 void Database::add_deferred_neighbors(NodeIndex node, std::vector<NodeIndex>& nodes) const {

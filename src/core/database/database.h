@@ -105,8 +105,9 @@ class Database {
   tl::expected<OriginIndex, std::string> apply_topology(RouterId router, std::uint64_t incarnation,
                                                         std::string_view body);
   void set_topology(Origin& origin, const TopologyContent& content);
-  // Whether the neighbors of `node` confirm an adjacency that the graph shows, and none of `content`.
-  [[nodiscard]] bool is_contradicted(NodeIndex node, const TopologyContent& content) const;
+  // Whether the neighbors of `node` confirm an adjacency that the graph shows, and none of `content`. If
+  // `node` is reachable, only a reachable neighbor confirms `content`.
+  [[nodiscard]] bool is_contradicted(NodeIndex node, const TopologyContent& content);
   void add_deferred_neighbors(NodeIndex node, std::vector<NodeIndex>& nodes) const;
   // Applies the deferred records of `nodes` that are no longer contradicted, and then those of their
   // neighbors.

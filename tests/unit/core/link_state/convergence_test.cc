@@ -374,6 +374,36 @@ TEST(OldRecordTest, RecordOfAnEarlierBootWithAHigherIncarnationWithdrawsNoLink) 
   EXPECT_EQ(network.sum_counter("version_jumps"), 1);
 }
 
+TEST(OldRecordTest, DeadNeighborConfirmsNoRecordOfAnEarlierBoot) {
+  TestTopology topology(5);  // Routers 1 and 4 die together, and router 3 keeps their records.
+  for (const auto& [first, second] : {std::pair(0, 1), {1, 2}, {0, 3}, {1, 3}, {3, 4}, {1, 4}}) {
+    topology.add_link(first, second);
+  }
+  TestNetwork network(topology);
+  for (const int link : {0, 1, 2}) {
+    network.cut_link(get_test_link(link));
+  }
+  network.run_for(5s);
+  for (const int link : {3, 4}) {
+    network.cut_link(get_test_link(link));
+  }
+  network.stop_router(1);
+  network.stop_router(4);
+  network.get_router(1).disk.clear();
+  network.get_router(1).clock_offset = -10min;
+  network.repair_link(get_test_link(0));
+  network.repair_link(get_test_link(1));
+  network.start_router(1);
+  network.run_for(5s);
+
+  network.repair_link(get_test_link(2));
+  for (int step = 0; step < 10'000; ++step) {
+    network.run_for(200us);
+    ASSERT_GE(network.get_link_state(0).get_database().links.size(), 4);
+  }
+  EXPECT_EQ(network.get_link_state(0).get_database().links.size(), 6);
+}
+
 TEST(CorruptionTest, NetworkRecoversFromDamagedFrames) {
   const TestTopology topology = TestTopology::make_ring(6);
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
