@@ -61,6 +61,9 @@ void run_script(FuzzNetwork& network) {
   network.run_for(1600ms);  // A request preempts after 1.5 pacing intervals.
   network.apply_action(RepairAction{{CutTargetKind::kSrlg, "north"}});
   network.submit_command("c", SetLoads{{{"cd", 500}}});
+  // A router accepts a forwarder's report only after a read of its table.
+  network.get_simulator().post_input("d", [](Router& core) { std::ignore = core.get_forwarding_table(); });
+  network.submit_command("d", ReportSwitch{network.get_simulator().get_boot_id("d"), "the switch is closed"});
   network.run_for(900ms);
 
   network.submit_command("c", RestartRouter{});

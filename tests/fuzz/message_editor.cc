@@ -61,6 +61,8 @@ class FieldEditor {
         return edit_scalar(&Reflection::GetBool, &Reflection::SetBool);
       case FieldDescriptor::CPPTYPE_UINT32:
         return edit_scalar(&Reflection::GetUInt32, &Reflection::SetUInt32);
+      case FieldDescriptor::CPPTYPE_INT64:
+        return edit_scalar(&Reflection::GetInt64, &Reflection::SetInt64);
       case FieldDescriptor::CPPTYPE_UINT64:
         return edit_scalar(&Reflection::GetUInt64, &Reflection::SetUInt64);
       case FieldDescriptor::CPPTYPE_ENUM:
