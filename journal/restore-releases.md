@@ -82,7 +82,17 @@ Holding only one tunnel of a cycle, and moving the others make-before-break, wou
 
 About two thirds of the restores end with status 0 in each version. The others have a cut link, a new tunnel in the way, or need a swap.
 
-**Open.** With drains too, 7 of 4,000 further trials failed. In each, a tunnel of a higher priority had been down before the restore, and the restore did not reach the backup's state: five were interrupted, and two had a row that
-did not fit. When its hold ends, that tunnel gets a path by preempting, with the help of bandwidth that the writes have freed. That is what it does after any deletion.
-A hold without an end would prevent it, but would leave the tunnel down for good after an interruption. The next step is to put the first writes through the same check as the plan's rounds.
-`KnownSeedRestores.StillLetAHeldTunnelPreemptAfterAnInterruption` expects one such failure.
+With drains too, 7 of 4,000 further trials failed. In each, a tunnel of a higher priority had been down before the restore, and the restore did not reach the backup's state.
+When its hold ended, that tunnel preempted with the help of bandwidth that the first writes had freed. A hold without an end would prevent that, but would leave the tunnel down for good after an interruption.
+
+| Version | Failed trials of another 6,000 |
+| --- | --- |
+| The checks also let the moves off drains go first | 11 |
+| While a tunnel is held, the rows of up tunnels wait for the plan, which checks each round | 12: the harm only moved to the second write |
+| The second write's check also restores the held tunnels | 6, and 4 once that applied to rows with victims too |
+| A deletion is checked likewise, and repeated after the plan | 2 |
+
+The number of complete restores stayed within 2 of 3,481.
+
+**Open.** On 4,000 new seeds, 2 trials still fail. They were not traced. Of the two in the table's last row, one had a partner that made room and so freed a link, before an interruption. In the other, a new standby
+took a second write's free path, so that it preempted. The next step is to let a write name the tunnels that it must not preempt, so that the router decides. `KnownSeedRestores.StillMissAStandbyThatRacesWithASecondWrite` expects the latter failure.

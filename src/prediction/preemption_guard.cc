@@ -26,6 +26,30 @@ PreemptionGuard::Verdict PreemptionGuard::try_setup(TunnelIndex index, SetupKind
   return verdict;
 }
 
+void PreemptionGuard::try_deletions(std::span<const TunnelIndex> indexes) {
+  head_ends_.start_ordered_run();
+  for (const TunnelIndex index : indexes) {
+    head_ends_.replace_request(index, *model_.get_tunnels()[index].view, /*is_saved=*/false);
+  }
+}
+
+std::optional<TunnelIndex> PreemptionGuard::try_restorations(std::span<const TunnelIndex> indexes) {
+  if (std::ranges::all_of(head_ends_.get_changed_tunnels(),
+                          [this](TunnelIndex index) { return model_.get_tunnels()[index].edges.empty(); })) {
+    return std::nullopt;  // Nothing was released.
+  }
+  for (const TunnelIndex index : indexes) {
+    if (const ModelTunnel& tunnel = head_ends_.get_model().get_tunnels()[index];
+        !tunnel.is_saved || !tunnel.edges.empty()) {
+      continue;
+    }
+    if (const auto victim = run_setup({index}).guarded_victim) {
+      return victim;
+    }
+  }
+  return std::nullopt;
+}
+
 PreemptionGuard::Verdict PreemptionGuard::run_setup(const ModelSetup& setup) {
   Verdict verdict{head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly) ||
                   head_ends_.set_up_path(setup, AdmissionLevel::kPreempt)};
@@ -52,6 +76,17 @@ void PreemptionGuard::build_standbys() {
     }
   }
   keep_run();
+}
+
+bool PreemptionGuard::move_off_drains() {
+  head_ends_.start_ordered_run();
+  for (const TunnelIndex index : head_ends_.get_draining_tunnels()) {
+    if (head_ends_.is_on_drain(index)) {
+      head_ends_.move_tunnel(index, SetupKind::kDrainMove);
+    }
+  }
+  keep_run();
+  return !head_ends_.get_changed_tunnels().empty();
 }
 
 void PreemptionGuard::keep_run() {

@@ -20,10 +20,17 @@ class PreemptionGuard {
   // one.
   Verdict try_setup(TunnelIndex index, SetupKind kind = SetupKind::kRestoration,
                     const TunnelView* view = nullptr);
+  // Starts a nominal run that deletes these tunnels.
+  void try_deletions(std::span<const TunnelIndex> indexes);
+  // Continues the nominal run of the last try_setup or try_deletions with the restorations of `indexes`,
+  // which may use what it has released. Returns the first guarded victim.
+  std::optional<TunnelIndex> try_restorations(std::span<const TunnelIndex> indexes);
   // Lets later calls see the nominal result of the last try_setup.
   void keep_run();
   // Lets later calls see each missing standby path that has room.
   void build_standbys();
+  // Lets later calls see each move off a drain that has room. Returns whether there is one.
+  bool move_off_drains();
 
  private:
   Verdict run_setup(const ModelSetup& setup);

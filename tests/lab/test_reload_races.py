@@ -7,7 +7,8 @@ from lab_harness import make_link, make_topology, wait_until
 
 def test_slow_reload_keeps_a_repair_that_follows_its_start(create_lab):
     """The reload of `a` waits until the distant head-end has moved its tunnel."""
-    lab = create_lab(make_topology([make_link("h", "a", delay_us=150_000), make_link("a", "b", capacity_mbps=1000),
+    lab = create_lab(make_topology([make_link("h", "a", delay_us=150_000),
+                                    make_link("a", "b", capacity_mbps=1000),
                                     make_link("a", "c"), make_link("c", "b"), make_link("a", "d")]))
     lab.add_tunnel("h", "t", "b", 700)
     lab.run("lab", "cut", "link", "a_d")

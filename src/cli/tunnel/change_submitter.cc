@@ -63,6 +63,11 @@ class ChangeSubmitter {
       if (results_.row_errors.contains(submission.row_index)) {
         continue;  // The first write of this row has failed.
       }
+      if (must_defer(submission)) {
+        results_.row_errors[submission.row_index] = {
+            {ErrorCode::kRefused, "the row has no free path that is safe for the working tunnels"}};
+        continue;
+      }
       if (const auto revision = provisional_revisions_.find(submission.row_index);
           revision != provisional_revisions_.end()) {
         submission.expected_revision = revision->second;
@@ -115,6 +120,15 @@ class ChangeSubmitter {
  private:
   [[nodiscard]] TunnelName get_tunnel_name(std::size_t row_index) const {
     return {plan_.rows[row_index].request.head_end, plan_.rows[row_index].request.name};
+  }
+
+  // What a saved tunnel releases may let a held one preempt. So its row waits for plan_releases, which checks
+  // that.
+  [[nodiscard]] bool must_defer(const Submission& submission) const {
+    const auto saved = network_.tunnels.find(get_tunnel_name(submission.row_index));
+    return submission.mode == RestoreMode::kFreePathOnly && !plan_.held_tunnels.empty() &&
+           !submission.omits_partner && !provisional_revisions_.contains(submission.row_index) &&
+           saved != network_.tunnels.end() && saved->second.is_up;
   }
 
   // A row whose new partner was refused is invalid.
@@ -424,7 +438,9 @@ ChangeResults submit_changes(ChangeTarget& target, ChangeJob& job, RouterErrors&
     submitter.submit_wave(wave);
   };
   submit_in_waves(plan.confirmations, submit_wave);
-  submit_in_waves(plan.deletions, [&](std::span<const TunnelName> wave) {
+  const std::vector<TunnelName> deletions =
+      choose_safe_deletions(target, job, plan.deletions, submitter.get_results());
+  submit_in_waves(deletions, [&](std::span<const TunnelName> wave) {
     holds.hold_paths(plan.held_tunnels, {});
     submitter.submit_deletions(wave);
   });
@@ -441,7 +457,13 @@ ChangeResults submit_changes(ChangeTarget& target, ChangeJob& job, RouterErrors&
     return std::move(submitter.get_results());
   }
   return_blockers_to_paths(target, job, plan.held_tunnels, submitter.get_results(), unanswered);
-  if (submitter.repeat_refused_restores()) {
+  // The tunnels that have returned may now keep the held ones down.
+  std::vector<TunnelName> late_deletions;
+  std::ranges::set_difference(plan.deletions, deletions, std::back_inserter(late_deletions));
+  late_deletions = choose_safe_deletions(target, job, std::move(late_deletions), submitter.get_results());
+  submit_in_waves(late_deletions,
+                  [&](std::span<const TunnelName> wave) { submitter.submit_deletions(wave); });
+  if (submitter.repeat_refused_restores() || !late_deletions.empty()) {
     return_blockers_to_paths(target, job, {}, submitter.get_results(), unanswered);
   }
   return std::move(submitter.get_results());

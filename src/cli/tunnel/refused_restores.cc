@@ -7,6 +7,93 @@
 #include "prediction/preemption_guard.h"
 
 namespace pomona {
+namespace {
+
+std::set<TunnelIndex> list_working_tunnels(const NetworkModel& model, const ChangeJob& job) {
+  std::set<TunnelIndex> indexes;
+  for (const TunnelRow& row : job.plan.rows) {
+    if (const auto index = model.find_tunnel(row.request.head_end, row.request.name);
+        index && is_working({row.request.head_end, row.request.name}, job.network, job.options)) {
+      indexes.insert(*index);
+    }
+  }
+  return indexes;
+}
+
+// In the order of their setups.
+std::vector<TunnelIndex> list_held_tunnels(const NetworkModel& model, const ChangeJob& job) {
+  std::vector<TunnelIndex> indexes;
+  for (const TunnelName& name : job.plan.held_tunnels) {
+    if (const auto index = model.find_tunnel(name.head_end, name.name)) {
+      indexes.push_back(*index);
+    }
+  }
+  model.sort_for_setup(indexes);
+  return indexes;
+}
+
+std::string describe_victim(const NetworkModel& model, TunnelIndex index) {
+  const TunnelName name = model.get_tunnels()[index].get_name();
+  return fmt::format("{}/{}, which is up and was up in the backup", name.head_end, name.name);
+}
+
+// Returns the first verdict with a guarded victim, or else the last one, and whether it is a victim of
+// `down_tunnels`.
+std::pair<PreemptionGuard::Verdict, bool> try_row(std::span<PreemptionGuard* const> guards, TunnelIndex index,
+                                                  SetupKind kind, const TunnelView& view,
+                                                  std::span<const TunnelIndex> down_tunnels) {
+  PreemptionGuard::Verdict verdict;
+  for (PreemptionGuard* guard : guards) {
+    verdict = guard->try_setup(index, kind, &view);
+    if (verdict.guarded_victim) {
+      return {verdict, false};
+    }
+    verdict.guarded_victim = guard->try_restorations(down_tunnels);
+    if (verdict.guarded_victim) {
+      return {verdict, true};
+    }
+  }
+  return {verdict, false};
+}
+
+}  // namespace
+
+std::vector<TunnelName> choose_safe_deletions(ChangeTarget& target, const ChangeJob& job,
+                                              std::vector<TunnelName> deletions, ChangeResults& results) {
+  if (deletions.empty() || job.plan.held_tunnels.empty()) {
+    return deletions;
+  }
+  const ReportedNetwork network = target.read_network();
+  const NetworkModel model(network);
+  const std::set<TunnelIndex> working_tunnels = list_working_tunnels(model, job);
+  const std::vector<TunnelIndex> down_tunnels = list_held_tunnels(model, job);
+  PreemptionGuard guard(model, [&](TunnelIndex index) { return working_tunnels.contains(index); });
+  std::vector<TunnelIndex> indexes;
+  for (const TunnelName& name : deletions) {
+    results.deletion_errors.erase(name);
+    if (const auto index = model.find_tunnel(name.head_end, name.name)) {
+      indexes.push_back(*index);
+    }
+  }
+  // The parts of a bisection.
+  for (std::vector<std::span<const TunnelIndex>> parts = {indexes}; !parts.empty();) {
+    const std::span<const TunnelIndex> part = parts.back();
+    parts.pop_back();
+    guard.try_deletions(part);
+    if (const auto victim = guard.try_restorations(down_tunnels); !victim) {
+      guard.try_deletions(part);
+      guard.keep_run();
+    } else if (part.size() > 1) {
+      parts.insert(parts.end(), {part.subspan(part.size() / 2), part.first(part.size() / 2)});
+    } else {
+      results.deletion_errors[model.get_tunnels()[part.front()].get_name()] = {
+          {ErrorCode::kRefused,
+           "deleting it would let a down tunnel preempt " + describe_victim(model, *victim)}};
+    }
+  }
+  std::erase_if(deletions, [&](const TunnelName& name) { return results.deletion_errors.contains(name); });
+  return deletions;
+}
 
 void choose_restore_modes(ChangeTarget& target, const ChangeJob& job,
                           std::vector<std::vector<Submission>>& waves, ChangeResults& results) {
@@ -20,17 +107,18 @@ void choose_restore_modes(ChangeTarget& target, const ChangeJob& job,
   }
   const ReportedNetwork network = target.read_network();
   const NetworkModel model(network, views);
-  std::set<TunnelIndex> working_tunnels;
-  for (const TunnelRow& row : job.plan.rows) {
-    if (const auto index = model.find_tunnel(row.request.head_end, row.request.name);
-        index && is_working({row.request.head_end, row.request.name}, job.network, job.options)) {
-      working_tunnels.insert(*index);
-    }
-  }
+  const std::set<TunnelIndex> working_tunnels = list_working_tunnels(model, job);
   const auto is_guarded = [&](TunnelIndex index) { return working_tunnels.contains(index); };
   // The rows of a wave race, so each must be harmless both after those before it, and without them.
+  // They also race with the moves off drains.
   PreemptionGuard guard(model, is_guarded);
   PreemptionGuard initial_guard(model, is_guarded);
+  PreemptionGuard drained_guard(model, is_guarded);
+  std::vector<PreemptionGuard*> guards = {&initial_guard, &guard};
+  if (drained_guard.move_off_drains()) {
+    guards.insert(guards.begin(), &drained_guard);
+  }
+  const std::vector<TunnelIndex> down_tunnels = list_held_tunnels(model, job);
   auto next_view = views.begin();
   for (std::vector<Submission>& wave : waves) {
     for (Submission submission : std::exchange(wave, {})) {
@@ -38,15 +126,11 @@ void choose_restore_modes(ChangeTarget& target, const ChangeJob& job,
       const TunnelIndex index = model.find_tunnel(view.head_end, view.name).value();
       const bool must_stay_up = working_tunnels.contains(index);
       const SetupKind kind = must_stay_up ? SetupKind::kRequest : SetupKind::kBackupRequest;
-      PreemptionGuard::Verdict verdict = initial_guard.try_setup(index, kind, &view);
-      if (!verdict.guarded_victim) {
-        verdict = guard.try_setup(index, kind, &view);
-      }
+      const auto [verdict, is_indirect] = try_row(guards, index, kind, view, down_tunnels);
       std::string& message = results.row_errors.at(submission.row_index).message;
       if (verdict.guarded_victim) {
-        const TunnelName victim = model.get_tunnels()[*verdict.guarded_victim].get_name();
-        message += fmt::format("; it would preempt {}/{}, which is up and was up in the backup",
-                               victim.head_end, victim.name);
+        message += fmt::format("; it would {}preempt {}", is_indirect ? "let a down tunnel " : "",
+                               describe_victim(model, *verdict.guarded_victim));
       } else if (must_stay_up && !verdict.has_path) {
         message += "; the tunnel is up, so it was kept as it is";
       } else {

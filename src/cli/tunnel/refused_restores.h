@@ -1,4 +1,5 @@
-// A row of a backup that has no free path gets a second write, unless that would take a working tunnel down.
+// A restore makes a deletion, or a second write of a row without a free path, only if no working tunnel goes
+// down.
 #pragma once
 
 #include "cli/tunnel/change_job.h"
@@ -10,5 +11,10 @@ namespace pomona {
 // written. It removes the others, and adds the cause to their errors in `results`.
 void choose_restore_modes(ChangeTarget& target, const ChangeJob& job,
                           std::vector<std::vector<Submission>>& waves, ChangeResults& results);
+
+// Returns those of `deletions` that let none of `job.plan.held_tunnels` preempt a working tunnel. Each of the
+// others gets an error in `results`.
+std::vector<TunnelName> choose_safe_deletions(ChangeTarget& target, const ChangeJob& job,
+                                              std::vector<TunnelName> deletions, ChangeResults& results);
 
 }  // namespace pomona

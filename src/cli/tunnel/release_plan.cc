@@ -141,10 +141,14 @@ class ReleasePlanner {
     }
     model_.sort_for_setup(down_tunnels);
     std::set<TunnelIndex> indexes;
-    // They race with each other and with the missing standbys.
-    for (const bool is_worst_order : {false, true}) {
+    // They race with each other, with the moves off drains and with the missing standbys.
+    enum class Order : std::uint8_t { kNominal, kAfterDrainMoves, kWorst };
+    for (const Order order : {Order::kNominal, Order::kAfterDrainMoves, Order::kWorst}) {
       PreemptionGuard guard(planned, [&](TunnelIndex index) { return (tunnels_[index].*is_guarded)(); });
-      if (is_worst_order) {
+      if (order == Order::kAfterDrainMoves && !guard.move_off_drains()) {
+        continue;
+      }
+      if (order == Order::kWorst) {
         guard.build_standbys();
         std::ranges::reverse(down_tunnels);
       }

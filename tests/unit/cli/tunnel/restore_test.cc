@@ -49,8 +49,9 @@ class BackupRestores : public Scenario {
     std::optional<ChangeResults> results;
     try {
       results = submit_changes(target, job, unanswered);
-      is_complete_ = results->row_errors.empty() && results->standby_reasons.empty() &&
-                     results->off_path_tunnels.empty() && list_lost_rows(plan, options_, *results).empty();
+      is_complete_ = results->row_errors.empty() && results->deletion_errors.empty() &&
+                     results->standby_reasons.empty() && results->off_path_tunnels.empty() &&
+                     list_lost_rows(plan, options_, *results).empty();
     } catch (const Interruption&) {
       is_complete_ = false;
     }
@@ -204,6 +205,41 @@ TEST_F(BackupRestores, RowPreemptsANewTunnelButNoWorkingOne) {
   EXPECT_TRUE(get_tunnel("a/gold").is_up);
 }
 
+// "gold" loses "ad" after the backup, and only "blocker" keeps it from preempting "low" on "bd".
+class BlockedPreemptions : public BackupRestores {
+ protected:
+  BlockedPreemptions() {
+    start_network({{"ad"}, {"ab"}, {"bd"}});
+    add_tunnel("a/gold", {.tail_end = "d", .bandwidth_mbps = 600, .priority = 1});
+    add_tunnel("b/low", large_spec_);
+  }
+
+  void add_blocker(Mbps bandwidth_mbps) {
+    add_tunnel("a/blocker", {.tail_end = "b", .bandwidth_mbps = bandwidth_mbps, .priority = 0});
+  }
+};
+
+TEST_F(BlockedPreemptions, DeletionOfTheBlockerIsRefused) {
+  export_backup();
+  add_blocker(600);
+  add_tunnel("a/harmless", {.tail_end = "b", .bandwidth_mbps = 10});
+  cut_link("ad");
+  options_.prunes = true;
+  const auto errors = restore_backup()->deletion_errors;
+  EXPECT_EQ(errors.size(), 1);
+  EXPECT_THAT(errors.at({"a", "blocker"}).message, HasSubstr("would let a down tunnel preempt b/low"));
+}
+
+TEST_F(BlockedPreemptions, DecreaseOfTheBlockerIsRefused) {
+  add_blocker(100);
+  export_backup();
+  ASSERT_TRUE(resize_tunnel("a/blocker", 600));
+  cut_link("ad");
+  const auto errors = restore_backup()->row_errors;
+  ASSERT_EQ(errors.size(), 1);
+  EXPECT_THAT(errors.begin()->second.message, HasSubstr("would let a down tunnel preempt b/low"));
+}
+
 TEST_F(BackupRestores, StandbyGetsItsBandwidthBack) {
   start_network(make_diamond());
   add_tunnel("a/bank", protected_spec_);
@@ -324,9 +360,17 @@ class RandomRestoreTrial : public RandomNetwork<BackupRestores> {
 };
 
 // An expected failure: see the open case in journal/restore-releases.md.
-TEST(KnownSeedRestores, StillLetAHeldTunnelPreemptAfterAnInterruption) {
+TEST(KnownSeedRestores, StillMissAStandbyThatRacesWithASecondWrite) {
   RestoreTotals totals;
-  EXPECT_NONFATAL_FAILURE(RandomRestoreTrial(19'708'005).run_trial(totals), "c/t6");
+  EXPECT_NONFATAL_FAILURE(RandomRestoreTrial(19'721'169).run_trial(totals), "b/t0");
+}
+
+TEST(KnownSeedRestores, ForeseeMovesOffDrains) {
+  RestoreTotals totals;
+  for (const unsigned seed : {19'707'186U, 19'708'151U}) {
+    RandomRestoreTrial(seed).run_trial(totals);
+  }
+  EXPECT_EQ(totals.swapped_tunnel_count, 0);
 }
 
 using RandomRestores = testing::TestWithParam<unsigned>;
