@@ -31,7 +31,7 @@ dev_options = -DPOMONA_UNITY_BUILD=OFF -DCMAKE_BUILD_TYPE=Dev -DCMAKE_CXX_FLAGS_
 
 .PHONY: build programs configure-build dev dev-test demo install package test build-tests run-tests configure-asan \
   build-asan test-asan test-asan-virtual-time test-asan-real-time build-tsan test-tsan build-fuzzers fuzz \
-  test-known-issues test-mutations lint lint-changed test-packages clean
+  test-known-issues test-known-issues-extended test-mutations lint lint-changed test-packages clean
 .NOTPARALLEL:
 
 build: configure-build $(if $(filter USE,$(profile_mode)),$(training_directory)/report.txt)
@@ -126,9 +126,12 @@ test-tsan: programs build-tsan
 	TSAN_OPTIONS=halt_on_error=1 $(call run_pytest,build-tsan) -m sanitized
 
 # A stage of its own, because its load would disturb the deadlines of the other tests.
-test-known-issues: test-packages programs
-	$(call run_pytest,$(BUILD_DIRECTORY)) -m known_issue --junit-xml=$(BUILD_DIRECTORY)/known-issues-results.xml \
-	  tests/known_issues
+test-known-issues: known_issue_markers = known_issue and not extended
+test-known-issues-extended: known_issue_markers = extended
+test-known-issues test-known-issues-extended: test-packages programs
+	@scripts/install-packages scripts/forwarding-packages.txt
+	$(call run_pytest,$(BUILD_DIRECTORY)) -m "$(known_issue_markers)" \
+	  --junit-xml=$(BUILD_DIRECTORY)/known-issues-results.xml tests/known_issues
 
 test-mutations: test-packages
 	tests/mutations/check_mutations.py build-mutations --jobs $(JOBS)

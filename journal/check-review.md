@@ -88,6 +88,8 @@ A second reading of 0.3.0 listed the checks that were still weaker than in 0.2.1
 | The outage rule in `test_promises.py` | The client's default of 0.2 s instead of 2 s | Passes |
 | Protected victims in `RandomPredictions` | The sets are equal again, and a switchover counts as a preemption | Passes |
 | `OwnPendingSetup` | Keeps its 64 kbit/s during the audit | One of the audit's 64 concurrent traces timed out. The audit now sends at most four for each router at once, and excuses nothing |
+| A needless refusal of a protected pair | The reference search also tries every simple path of a small graph | Passes |
+| The loss of a standby to a down tunnel | Excused only on a link that the down tunnel has used | Passes 3,000 seeds |
 | The known issues | [Each must fail](known-issue-tests.md) | |
 
 These stay, because the earlier check was wrong or the new one is as strict:
@@ -101,5 +103,5 @@ These stay, because the earlier check was wrong or the new one is as strict:
 | The dry run of a restore into a smaller network | It pins three certain rows, and compares every certain row with the real run. The count depends on a race, which the dry run reports |
 | The repeated forwarding audit | It repeats only for a tunnel that moved during the audit, and fails on the third mismatch |
 
-These remain weaker or incomplete: a needless refusal of a protected pair that needs two exclusions; the passes that a timer starts, which do not count as pending work at first;
+These remain weaker or incomplete: the passes that a timer starts, which do not count as pending work at first;
 the five scenarios that allow `link_delay_exceeded` of any size; repeated labels after a lost disk, whose tag the simulator does not model; and the property that a plan restores the most tunnels.

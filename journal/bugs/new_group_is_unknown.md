@@ -1,5 +1,5 @@
 # new_group_is_unknown
-Status: fixed
+Status: open if the group's record takes over 1.5 s. Fixed otherwise
 - **Found by:** reading, by a model.
 - **Symptom:** A request that excluded a group which another router had just added got 400.
 - **Cause:** The record with the group had not arrived yet.

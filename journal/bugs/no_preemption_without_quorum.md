@@ -1,5 +1,5 @@
 # no_preemption_without_quorum
-Status: fixed
+Status: open for the last batch, after a crash during the sync of the commit index. Fixed otherwise
 - **Found by:** a tester, a model.
 - **Symptom:** A head-end that restarted without its quorum left an acknowledged tunnel of priority 0 down behind one of priority 7.
 - **Cause:** It could not tell committed entries from others, so none was allowed to preempt.

@@ -1,5 +1,5 @@
 # offline_host_removal_leaves_copies_on_one_host
-Status: fixed: three copies on one host need consent, and two are reported
+Status: open for two copies on one host, which are reported. Three need consent
 - **Found by:** a developer, a model, with the script `copies_on_one_host`.
 - **Symptom:** While no router answers, 60 routers go from 6 hosts to 5, and then to 4. Their copies share hosts until the further rollouts that the
   command asks for. 0.2.0 spread all copies at once.

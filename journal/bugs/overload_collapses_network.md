@@ -10,7 +10,7 @@ Status: open in part. The [liveness thread](../liveness-thread.md) ends the fals
   5. A lease grew by one hold time at most. Beyond that, each lost adjacency flooded records to 600 routers, which lost more.
 - **Fix:** A time slice of 2 ms, with a sleep of 20 µs in place of `sched_yield`. The lag rises within 250 ms, the batching reaches a whole keepalive interval, and remaining records wait too. Early keepalives share wake-ups, with limits lower by up to 300 ms. Planning waits out gaps of up to 10 s. Leases grow while ticks slip. The client also took 503 `overloaded` for silence, which the checker reported; it now has its own error code.
   Cost, under overload only: a hop or an API call waits up to 200 ms, the median restoration on 4 cores takes 1.2 to 1.9 s and has no plan, and a silent cut is restored up to 3 s later. On 8 cores the median restoration rose from 0.3 s to 0.7 to 1.1 s, in one run each. 32 cores were not measured. P3's 2 s are unchanged.
-- **Test:** `WavesOfRequestsBesideHeavyKeepalivesLeaveEveryTunnelConfirmed` and `RoutersThatSlowDownToOneRunInTwoSecondsKeepTheirAdjacency` in `tests/scenarios/overload/overload_test.cc`. The simulator never preempts, so no test covers cause 1.
+- **Test:** `WavesOfRequestsBesideHeavyKeepalivesLeaveEveryTunnelConfirmed` and `RoutersThatSlowDownToOneRunInTwoSecondsKeepTheirAdjacency` in `tests/scenarios/overload/overload_test.cc`. The simulator never preempts, so no test covers cause 1. `tests/known_issues/scripts/overload_collapses_network.py` shows the open bug.
 
 ## After a machine's loss
 

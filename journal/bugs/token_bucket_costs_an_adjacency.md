@@ -13,4 +13,4 @@ Status: open; slower growth and suspended probes made it rarer, and three furthe
   | For the first 8 KB, below a round trip of 6 ms | No loss with buckets of up to 6,000 bytes | The same, with 32,000 bytes |
 
   Without these, buckets of up to 125 ms of their rate lost an adjacency in 1 of 144 runs. A configured rate for each link would solve it.
-- **Test:** `LongSlowLinks.IdleLinkBehindATokenBucketStopsFlapping` in tests/scenarios/overload/link_shares_test.cc accepts these two losses.
+- **Test:** `LongSlowLinks.IdleLinkBehindATokenBucketStopsFlapping` in tests/scenarios/overload/link_shares_test.cc accepts these two losses. `tests/known_issues/scripts/token_bucket_costs_an_adjacency.py` shows the open bug.

@@ -1,7 +1,7 @@
 """600 routers on at most 4 cores report working tunnels as down, and lose adjacencies without a fault.
 
 Trigger: `lab run workloads/pomona-600` on the cores of this process.
-Expected (T15, M9, B10): overload costs time, never an answer, so the run has no violation.
+Expected: overload costs time, never an answer, so the run has no violation.
 The script ends at the first wrong answer, since a collapsed run takes many minutes.
 CONTROL=1 runs pomona-60.
 """

@@ -1,4 +1,4 @@
-"""Repaired tunnels read `unconfirmed` first, because their idle bypass opens its window slowly (H11).
+"""Repaired tunnels read `unconfirmed` first, because their idle bypass opens its window slowly.
 
 Trigger: 200 tunnels use a-b-c-d, and b_c is cut. The bypass b-e-c is idle. These five links have
 2 Mbit/s and 100 ms each, and the network has 30 links.

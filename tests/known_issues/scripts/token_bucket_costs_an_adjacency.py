@@ -1,4 +1,4 @@
-"""An idle link behind a token bucket loses its adjacency after it connects (M8).
+"""An idle link behind a token bucket loses its adjacency after it connects.
 
 Trigger: each direction has 64 kbit/s, a burst allowance of 4,096 bytes, and drops nothing. There is no
 tunnel and no fault.

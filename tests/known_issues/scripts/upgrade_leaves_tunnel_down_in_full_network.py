@@ -1,4 +1,4 @@
-"""After the upgrade from 0.1.0, a tunnel that was up stays down (O14). Needs OLD_POMONA.
+"""After the upgrade from 0.1.0, a tunnel that was up stays down. Needs OLD_POMONA.
 
 Trigger: under 0.1.0, two tunnels of 5G fill the short path of 10G, and one of 6G uses the long path of 6G.
 All routers restart with the new program and unchanged files.

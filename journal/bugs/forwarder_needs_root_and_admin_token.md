@@ -1,0 +1,7 @@
+# forwarder_needs_root_and_admin_token
+Status: open
+- **Found by:** a model, by reading.
+- **Symptom:** The forwarder's unit runs as root, and needs the admin token on the router's host.
+- **Cause:** No narrower token exists, and the unit can open only the socket of a switch that runs as root.
+- **Tried:** Nothing yet.
+- **Test:** None.
