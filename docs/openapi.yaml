@@ -1021,6 +1021,16 @@ components:
             properties:
               start_unix_us: {type: integer, format: int64}
               end_unix_us: {type: integer, format: int64}
+        unknown_tunnel_periods:
+          type: array
+          description: When one selected tunnel was neither known to be up nor to be down. Only the first page has them, and at most `limit` of the latest.
+          items:
+            type: object
+            required: [name, start_unix_us, end_unix_us]
+            properties:
+              name: {type: string}
+              start_unix_us: {type: integer, format: int64}
+              end_unix_us: {type: integer, format: int64}
         has_tunnel: {type: boolean, description: "Whether any tunnel, past or present, has the name and the customer."}
         former_neighbors: {$ref: "#/components/schemas/FormerNeighbors"}
 

@@ -1,8 +1,9 @@
 # hidden_first_failure_shortens_outage
-Status: open
+Status: fixed
 - **Found by:** the [promise check](../promise-check.md#the-check-of-030), a model, in 1 of 21,654 downtimes of one run.
-- **Trigger:** A link of the path fails, and a second failure on the path kills or cuts off both ends of that link before their report has left. In the run, the tail-end was killed, and the router before it 53 ms later.
-- **Symptom:** The stored outage starts at the second failure. It is too short by the time between the two: milliseconds after a loss of signal, and up to a hold time after a silent failure.
-- **Cause:** `OutageRecorder::locate_failure` takes the earliest loss that a topology record lists, and uses the path's evidence only if none lists any.
-- **Not fixed:** It could use the evidence whenever both ends of a link of the path are unreachable. That is the usual case at a site's loss, whose outages of under 100 ms would then start up to 1.9 s early.
-- **Test:** `OutageRecords.StillStartAtASecondFailureThatHidesTheFirst` in tests/scenarios/restoration/outage_records_test.cc, which asserts the symptom.
+- **Also covers:** `repair_without_named_link_shortens_outage`, where the first link's ends are cut off.
+- **Symptom:** If a second failure cut off both ends of the first failed link before their report had left, the outage started at the second, and the time between counted as up.
+- **Cause:** The recorder took the earliest loss that a topology record listed.
+- **Fix:** If both ends of a link of the path are unreachable, the time from the path's evidence to the outage's start is unknown. Starting the outage there instead would bill up to 1.9 s for a site's loss that was repaired in 100 ms.
+- **Test:** `OutageRecords.TimeOfAFailureThatASecondOneHidesIsUnknown` in tests/scenarios/restoration/outage_records_test.cc.
+- **Cost:** Up to 1.9 s of unknown time for each tunnel that loses two adjacent routers.

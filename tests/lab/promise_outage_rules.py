@@ -44,10 +44,13 @@ class OutageRules:
         self.record, self.timeline, self.figures = record, timeline, figures
         self.outages = collections.defaultdict(list)
         self.unknown_intervals = {}
+        self.unknown_tunnel_intervals = collections.defaultdict(list)
         self.final_names = {router: {view.name for view in views}
                             for router, views in record.get_final_views().items()}
         for call in record.select_replies("/v1/outages"):
             self.unknown_intervals[call.router] = list(map(get_interval, call.reply["unknown_periods"]))
+            for period in call.reply.get("unknown_tunnel_periods", ()):
+                self.unknown_tunnel_intervals[call.router, period["name"]].append(get_interval(period))
             for outage in call.reply["outages"]:
                 self.outages[call.router, outage["name"]].append(outage)
 
@@ -135,6 +138,7 @@ class OutageRules:
                 continue
             stored = list(map(get_interval, self.outages.get((router, name), ())))
             unknown = self.unknown_intervals[router] + self.list_unrecorded_service(router, name)
+            unknown += self.unknown_tunnel_intervals.get((router, name), ())
             segments = self.list_segments(router, name)
             for earliest, start, end, origin in self.list_certain_downtime(router, segments):
                 usual_end, end = (max(earliest, min(end, self.record.last_change) - slice_s)
@@ -172,13 +176,27 @@ class OutageRules:
                         yield f"{router}/{name}: {link} had no fault, but the outage {outage} names it"
 
     def check_unknown_periods(self):
-        """Only a router that has lost its disk declares a part of the run unknown."""
+        """A part of the run is unknown only after a lost disk, between two faults of the head-end, or for
+        a tunnel that a fault may have hit."""
+        for (router, name), intervals in self.unknown_tunnel_intervals.items():
+            possible = list(self.list_possible_downtime(self.list_segments(router, name), MAX_SILENT_LEAD_S))
+            first_states = self.record.tunnel_states.get((router, name), ())[:1]
+            possible += [(-math.inf, state.time) for state in first_states]
+            yield from (f"{router}/{name} worked at {time:.3f}, but is unknown from {start:.3f} to {end:.3f}"
+                        for start, end in intervals
+                        if (time := find_uncovered_time(start, end - MAX_ROUNDING_S, possible)) is not None)
         run_start = min((call.sent for call in self.record.calls), default=0)
         for router, intervals in self.unknown_intervals.items():
             disk_loss = max((kill.end.latest for kill in self.list_kills(router)
                              if kill.end.event.get("disk", "kept") != "kept"), default=run_start)
             yield from (f"{router} kept its disk after {disk_loss:.3f}, but has no record from {start:.3f} "
-                        f"to {end:.3f}" for start, end in intervals if start > disk_loss)
+                        f"to {end:.3f}" for start, end in intervals
+                        if start > disk_loss and not self.has_run_without_record(router, start, end))
+
+    def has_run_without_record(self, router, start, end):
+        """Whether `router` started or resumed in that time, and was stopped again."""
+        return sum(start <= outage.start.latest + self.record.max_fault_delay_s and outage.start.earliest <= end
+                   for outage in self.timeline.router_outages[router]) > 1
 
     def check_availability(self):
         """A report's downtime is the sum of the listed outages."""

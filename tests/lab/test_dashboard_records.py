@@ -86,7 +86,8 @@ def test_a_phone_shows_the_tapped_row_and_keeps_a_map_when_turned(lab, page):
     page.execute_script("document.querySelector('#overview').style.paddingTop = '1500px'; scrollTo(0, 1e6)")
     page.tap_element("#overview table a")
     page.wait_for_text("#details", "State")
-    assert 0 <= page.execute_script("return document.querySelector('#details').getBoundingClientRect().top") < 400
+    top_px = page.execute_script("return document.querySelector('#details').getBoundingClientRect().top")
+    assert 0 <= top_px < 400
 
     page.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
                          {"width": 667, "height": 375, "deviceScaleFactor": 1, "mobile": True})

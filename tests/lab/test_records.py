@@ -210,14 +210,16 @@ def test_the_total_for_a_link_covers_the_tunnels_that_it_spared(lab):
     arguments = ("availability", "--since", "1h", "--until", read_time_us())
     report = lab.run_json(*arguments, "--link", "r0_r1")
     assert [row["name"] for row in report["tunnels"]] == ["video"]
-    assert report["total"]["service_us"] == pytest.approx(lab.run_json(*arguments)["total"]["service_us"], abs=1000)
+    expected_us = lab.run_json(*arguments)["total"]["service_us"]
+    assert report["total"]["service_us"] == pytest.approx(expected_us, abs=1000)
 
 
 def test_a_long_list_of_outages_needs_little_memory(lab):
     row_count = 150_000
     list_outages(lab)
     lab.run("lab", "kill", "r0")
-    with contextlib.closing(sqlite3.connect(lab.directory / lab.get_router("r0")["data_dir"] / "outages.db")) as file:
+    path = lab.directory / lab.get_router("r0")["data_dir"] / "outages.db"
+    with contextlib.closing(sqlite3.connect(path)) as file:
         first_us = read_time_us() - 10**12
         file.execute("UPDATE progress SET complete_since = ?", (first_us,))
         file.executemany("INSERT INTO outages (name, start, end, cause) VALUES (x'74', ?1, ?1 + 5, x'78')",
@@ -225,7 +227,8 @@ def test_a_long_list_of_outages_needs_little_memory(lab):
         file.commit()
     lab.run("lab", "start", "r0")
     lab.wait_until_ready("r0")
-    command = ["prlimit", f"--data={200 << 20}", BIN_DIRECTORY / "pomona", "--lab", lab.directory, "outages", "r0/t"]
+    command = ["prlimit", f"--data={200 << 20}", BIN_DIRECTORY / "pomona", "--lab", lab.directory,
+               "outages", "r0/t"]
     assert subprocess.check_output([*command, "--csv"]).count(b"\n") == row_count + 1
     assert len(json.loads(subprocess.check_output([*command, "--json"]))["outages"]) == row_count
 
@@ -234,7 +237,8 @@ def test_a_report_names_a_retired_router(lab, tmp_path):
     lab.run("tunnel", "delete", "r3/idle")
     list_outages(lab)
     path = tmp_path / "smaller.json"
-    path.write_text(json.dumps(make_topology([link for link in make_ring()["links"] if "r3" not in link["name"]])))
+    links = [link for link in make_ring()["links"] if "r3" not in link["name"]]
+    path.write_text(json.dumps(make_topology(links)))
     lab.run("lab", "apply", path)
     for command in (["outages"], ["availability", "--since", "1h"]):
         assert "without the records of r3" in lab.run(*command).stderr

@@ -116,6 +116,12 @@ OutageRows read_outages(Application& application, const RecordSelection& selecti
                                              {"start_unix_us", period.start.time_since_epoch().count()},
                                              {"end_unix_us", period.end.time_since_epoch().count()}});
     }
+    for (const auto& [name, time] : page.unknown_tunnel_periods) {
+      document["unknown_tunnel_periods"].push_back({{"head_end", router},
+                                                    {"name", name},
+                                                    {"start_unix_us", time.start.time_since_epoch().count()},
+                                                    {"end_unix_us", time.end.time_since_epoch().count()}});
+    }
     store_page(router, page);
     std::ranges::copy(page.former_neighbors, std::back_inserter(former_neighbors));
   }
@@ -131,7 +137,12 @@ OutageRows read_outages(Application& application, const RecordSelection& selecti
   return rows;
 }
 
-void print_unknown_periods(const Json& periods) {
+void print_unknown_periods(const Json& document) {
+  if (!document["unknown_tunnel_periods"].empty()) {
+    print_error_line(
+        "pomona: the state of some tunnels is unknown at times, which `availability` sums and --json lists");
+  }
+  const Json& periods = document["unknown_periods"];
   constexpr std::size_t kMaxPrintedCount = 10;
   for (std::size_t index = 0; index < std::min(periods.size(), kMaxPrintedCount); ++index) {
     const Json& period = periods[index];
@@ -214,14 +225,13 @@ RecordTable make_failure_table(OutageRows& rows) {
 ExitStatus list_outages(Application& application, const OutageOptions& options) {
   const RecordSelection selection = select_records(application, options);
   RouterErrors unanswered;
-  Json document = {{"unknown_periods", Json::array()}};
+  Json document = {{"unknown_periods", Json::array()}, {"unknown_tunnel_periods", Json::array()}};
   OutageRows rows = read_outages(application, selection, document, unanswered);
   check_selection(application, selection, rows.get_count() == 0, unanswered);
   return print_records(
       application, options,
       options.groups_by_failure ? make_failure_table(rows) : make_outage_table(options, rows),
-      std::move(document), unanswered,
-      [](const Json& answer) { print_unknown_periods(answer["unknown_periods"]); });
+      std::move(document), unanswered, print_unknown_periods);
 }
 
 }  // namespace

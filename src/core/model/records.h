@@ -46,11 +46,18 @@ struct FormerNeighbor {
   UnixTime removal_time;
 };
 
+// The tunnel was neither known to be up nor to be down.
+struct UnknownTunnelPeriod {
+  std::string name;
+  UnixInterval time;
+};
+
 struct OutagePage {
   std::vector<OutageView> outages;  // The latest end first.
   std::string next_cursor;          // Empty on the last page.
   // The parts of the queried time in which a selected tunnel may have existed without a record.
   std::vector<UnixInterval> unknown_periods;
+  std::vector<UnknownTunnelPeriod> unknown_tunnel_periods;  // Only on the first page, and the latest ones.
   bool has_tunnel = false;  // Whether any tunnel, past or present, has the queried name and customer.
   std::vector<FormerNeighbor> former_neighbors;
 };

@@ -349,48 +349,56 @@ TimePoint OutageRecorder::find_unknown_start(const PendingOutage& outage, Record
              : kNever;
 }
 
-void OutageRecorder::locate_failure(PendingOutage& outage, RecordCache& records) const {
+bool OutageRecorder::match_losses(PendingOutage& outage, EdgeIndex edge, TimePoint earliest_detection,
+                                  RecordCache& records) const {
   const Graph& graph = ted_.get_graph();
   const auto convert_time = [this](UnixTime time) { return get_now() + (time - context_.now.wall); };
-  const TimePoint earliest_detection =
-      std::max(outage.up_since, std::min(outage.evidence_time, outage.detection_time - kMaxEvidenceAge));
   // A reload ends a link in the slice in which the own tunnels leave it.
   const TimePoint latest_failure =
       outage.detection_time - (outage.is_suspected ? kWallClockTolerance : Duration{});
-  bool is_certain = !outage.is_suspected;
-  const auto match_losses = [&](TimePoint earliest) {
-    for (const EdgeIndex edge : ted_.resolve_route(table_.get_own_id(), outage.route)) {
-      const LinkId link = graph.get_details(edge).link;
-      const std::array ends{graph.get_edge(edge).from, graph.get_edge(edge).to};
-      bool has_failed = link == outage.failed_link;
-      for (const NodeIndex node : ends) {
-        for (const wire::LinkLoss& loss : records.get_record(node).link_losses()) {
-          const auto [failure_time, detection_time] = decode_loss_times(loss);
-          if (LinkId{loss.link()} == link && convert_time(failure_time) <= latest_failure &&
-              convert_time(detection_time) >= earliest) {
-            outage.link_failure_time =
-                std::min(outage.link_failure_time, convert_time(failure_time) - kWallClockTolerance);
-            outage.has_failed_link_report |= link == outage.failed_link;
-            is_certain |= convert_time(detection_time) <= outage.detection_time;
-            has_failed = true;
-          }
-        }
-      }
-      for (const NodeIndex node :
-           has_failed ? std::span<const NodeIndex>(ends) : std::span<const NodeIndex>()) {
-        add_failed_link(outage.update, records.get_record(node), graph.get_link_name(edge));
-        if (records.has_router_failed(node, context_.now.wall - (get_now() - outage.detection_time))) {
-          add_distinct_name(outage.update.routers, std::string(graph.get_router_name(node)));
-        }
+  const LinkId link = graph.get_details(edge).link;
+  const std::array ends{graph.get_edge(edge).from, graph.get_edge(edge).to};
+  bool has_failed = link == outage.failed_link;
+  bool was_detected = false;
+  for (const NodeIndex node : ends) {
+    for (const wire::LinkLoss& loss : records.get_record(node).link_losses()) {
+      const auto [failure_time, detection_time] = decode_loss_times(loss);
+      if (LinkId{loss.link()} == link && convert_time(failure_time) <= latest_failure &&
+          convert_time(detection_time) >= earliest_detection) {
+        outage.link_failure_time =
+            std::min(outage.link_failure_time, convert_time(failure_time) - kWallClockTolerance);
+        outage.has_failed_link_report |= link == outage.failed_link;
+        was_detected |= convert_time(detection_time) <= outage.detection_time;
+        has_failed = true;
       }
     }
+  }
+  if (!has_failed) {
+    return false;
+  }
+  for (const NodeIndex node : ends) {
+    add_failed_link(outage.update, records.get_record(node), graph.get_link_name(edge));
+    if (records.has_router_failed(node, context_.now.wall - (get_now() - outage.detection_time))) {
+      add_distinct_name(outage.update.routers, std::string(graph.get_router_name(node)));
+    }
+  }
+  return was_detected;
+}
+
+void OutageRecorder::locate_failure(PendingOutage& outage, RecordCache& records) const {
+  bool is_certain = !outage.is_suspected;
+  const auto match_route = [&](TimePoint earliest_detection) {
+    for (const EdgeIndex edge : ted_.resolve_route(table_.get_own_id(), outage.route)) {
+      is_certain |= match_losses(outage, edge, earliest_detection, records);
+    }
   };
-  match_losses(earliest_detection);
+  match_route(
+      std::max(outage.up_since, std::min(outage.evidence_time, outage.detection_time - kMaxEvidenceAge)));
   // The path has failed before the tunnel took it, while its Resv or the notice of a standby's loss was on
   // its way.
   if (outage.link_failure_time == kNever && outage.update.cause == ChangeCause::kLinkFailure && is_certain &&
       outage.detection_time < outage.up_since + kMaxEvidenceAge) {
-    match_losses(outage.detection_time - kMaxEvidenceAge);
+    match_route(outage.detection_time - kMaxEvidenceAge);
   }
   if (outage.link_failure_time != kNever) {
     outage.is_suspected = !is_certain;

@@ -73,6 +73,10 @@ class OutageRecorder : HeadEndPart {
   void queue_outage(PendingOutage& outage);
   // Sets the start, the links and the SRLGs from the losses that the routers of the route have advertised.
   void locate_failure(PendingOutage& outage, RecordCache& records) const;
+  // Applies the losses of `edge` that were detected from `earliest_detection` on. Returns whether one was
+  // detected before the outage.
+  bool match_losses(PendingOutage& outage, EdgeIndex edge, TimePoint earliest_detection,
+                    RecordCache& records) const;
   // Names the links of the route that are down now.
   void add_down_links(const PendingOutage& outage, RecordCache& records, OutageUpdate& update) const;
   // Returns since when the path may have been broken before the stored outage, or kNever.

@@ -114,6 +114,9 @@ class OutageSnapshot {
         page.unknown_periods.push_back({to_wall_time(part.start), to_wall_time(part.end)});
       }
     }
+    if (query_.cursor.empty()) {
+      append_unknown_tunnel_periods(page);
+    }
     append_outages(page);
     return page;
   }
@@ -288,6 +291,25 @@ class OutageSnapshot {
     }
   }
 
+  [[nodiscard]] std::size_t get_page_size() const {
+    return query_.limit == 0 ? kMaxOutagesPerPage : query_.limit;
+  }
+
+  void append_unknown_tunnel_periods(OutagePage& page) {
+    SqliteStatement rows = connection_.prepare_statement(
+        fmt::format("SELECT name, start, end FROM unverified_periods WHERE end > ?1 AND {} ORDER BY end DESC",
+                    query_.name.empty() ? "?2 IS NOT NULL" : "name = ?2")
+            .c_str());
+    for (rows.bind_parameters({to_unix_us(window_.start), query_.name});
+         page.unknown_tunnel_periods.size() < get_page_size() && read_next_row(rows);) {
+      const UnixInterval part = intersect_intervals(get_row_interval(rows, 1), window_);
+      if (part.start < part.end && find_selected_customer(rows.get_bytes(0), {}, part)) {
+        page.unknown_tunnel_periods.push_back(
+            {std::string(rows.get_bytes(0)), {to_wall_time(part.start), to_wall_time(part.end)}});
+      }
+    }
+  }
+
   // The cursor is the end and the ID of the last outage. One that ends between two pages can be on both.
   void append_outages(OutagePage& page) {
     std::int64_t last_end = kOpenEnd;
@@ -309,14 +331,13 @@ class OutageSnapshot {
             .c_str());
     rows.bind_parameters({to_unix_us(std::max(to_file_time(query_.from), complete_since_)), last_end, last_id,
                           to_unix_us(to_file_time(query_.to)), query_.name});
-    const std::size_t limit = query_.limit == 0 ? kMaxOutagesPerPage : query_.limit;
     while (read_next_row(rows)) {
       const auto customer =
           find_selected_customer(rows.get_bytes(1), rows.get_bytes(2), get_row_interval(rows, 4));
       if (!customer || !matches_failure(query_, rows, 7)) {
         continue;
       }
-      if (page.outages.size() == limit) {
+      if (page.outages.size() == get_page_size()) {
         page.next_cursor = fmt::format("{}.{}", last_end, last_id);
         return;
       }

@@ -38,10 +38,16 @@ void visit_fields(auto& fields, Is<FormerNeighbor> auto& neighbor) {
   fields.add("removal_time_unix_us", neighbor.removal_time);
 }
 
+void visit_fields(auto& fields, Is<UnknownTunnelPeriod> auto& period) {
+  fields.add("name", period.name);
+  visit_fields(fields, period.time);
+}
+
 void visit_fields(auto& fields, Is<OutagePage> auto& page) {
   fields.add("outages", page.outages);
   fields.add("next_cursor", page.next_cursor);
   fields.add("unknown_periods", page.unknown_periods);
+  fields.add_optional("unknown_tunnel_periods", page.unknown_tunnel_periods);
   fields.add("has_tunnel", page.has_tunnel);
   fields.add_optional("former_neighbors", page.former_neighbors);
 }

@@ -89,8 +89,7 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
     Duration up_time{};
     Duration reported_up_time{};
     for (const auto& [name, intervals] : truth_) {
-      for (std::size_t index = 0; index < intervals.size(); ++index) {
-        const auto& [state, customer, time] = intervals[index];
+      for (const auto& [state, customer, time] : intervals) {
         SCOPED_TRACE(fmt::format("{} of {} in state {} from {} us to {} us", name, customer,
                                  static_cast<int>(state), to_unix_us(time.start), to_unix_us(time.end)));
         const AvailabilityView view = read_view(name, customer, time);

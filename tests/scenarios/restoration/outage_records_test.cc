@@ -24,6 +24,7 @@ class OutageRecords : public Scenario {
           outages_[router][update.number] = update;
         }
         std::ranges::copy(batch.unverified_periods, std::back_inserter(unknown_periods));
+        session = batch.session.value_or(session);
         is_done = batch.recorded_until.has_value();
       }
     });
@@ -56,6 +57,7 @@ class OutageRecords : public Scenario {
   UnixTime get_time() { return get_simulator().get_time(); }
 
   std::vector<UnverifiedPeriod> unknown_periods;
+  OutageSession session;
 
  private:
   std::map<std::string, std::map<std::uint64_t, OutageUpdate>> outages_;
@@ -210,6 +212,73 @@ TEST_F(OutageRecords, TunnelThatIsDownAfterACrashNamesTheFailedLinkOfItsPath) {
   const OutageUpdate outage = get_only_outage();
   EXPECT_TRUE(outage.follows_start);
   EXPECT_THAT(outage.srlgs, ElementsAre("duct"));
+}
+
+TEST_F(OutageRecords, SessionKnowsWhenTheNeighborsLastHeardTheRouter) {
+  start_diamond();
+  const UnixTime crash_time = get_time();
+  apply_action(KillRouterAction{"a"});
+  run_for(20s);
+  apply_action(StartRouterAction{"a"});
+
+  get_only_outage();
+  EXPECT_LE(session.last_activity_time, crash_time + 10ms);
+  EXPECT_GE(session.last_activity_time, crash_time - 1s);
+}
+
+TEST_F(OutageRecords, PauseOfOverAnHourCountsFromItsStart) {
+  start_network(make_diamond(), {.restoration = {.detours = false, .plans = false}});
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100, .protection = Protection::kStandby});
+  run_for(3s);
+  const UnixTime pause_time = get_time();
+  for (const char* router : {"a", "b", "c", "d"}) {
+    apply_action(PauseRouterAction{router});
+  }
+  run_for(2h);
+  for (const char* router : {"a", "b", "c", "d"}) {
+    apply_action(ResumeRouterAction{router});
+  }
+  run_for(5s);
+
+  EXPECT_LE(collect_outages("a").at(0).start, pause_time);
+}
+
+TEST_F(OutageRecords, CutOfAHundredLinksNamesEach) {
+  constexpr int kLinkCount = 100;
+  std::vector<ScenarioLink> links{{"ab", 100'000}, {"bd", 100'000, 1000}, {"cd", 100'000, 1000}};
+  for (int index = 0; index < kLinkCount; ++index) {
+    links.push_back({.name = fmt::format("bc{}", index), .srlgs = {"duct"}});
+  }
+  start_network(links);
+  for (int index = 0; index < kLinkCount; ++index) {
+    add_tunnel(fmt::format("a/t{}", index), {.tail_end = "c", .bandwidth_mbps = 600});
+  }
+  run_for(3s);
+  const UnixTime cut_time = get_time();
+  apply_action(CutAction{{CutTargetKind::kSrlg, "duct"}});
+  run_for(5s);
+
+  const std::vector<OutageUpdate> outages = collect_outages("a");
+  EXPECT_EQ(outages.size(), kLinkCount);
+  for (const OutageUpdate& outage : outages) {
+    EXPECT_THAT(outage.srlgs, ElementsAre("duct"));
+    EXPECT_EQ(outage.start, cut_time - 2ms);
+  }
+}
+
+TEST_F(OutageRecords, ReloadThatGivesALinkAnotherNeighborIsNoOutage) {
+  start_diamond();
+  const auto set_neighbor = [&](const char* name) {
+    EXPECT_EQ(get_outcome(reconfigure_link("ab", [&](LinkSettings& link) { link.neighbor = name; })), "ok");
+  };
+  allow_violations("the hello is from");  // The simulator leaves the cable as it is.
+  allow_violations("the link left the configuration");
+  set_neighbor("d");
+  run_for(5s);
+
+  EXPECT_THAT(collect_outages("a"), IsEmpty());
+  EXPECT_THAT(unknown_periods, IsEmpty());
+  set_neighbor("b");
 }
 
 TEST_F(OutageRecords, DeadRouterIsNamed) {

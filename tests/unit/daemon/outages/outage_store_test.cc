@@ -230,6 +230,20 @@ TEST_F(OutageStoreTest, TimeOfFailedWritesIsUnknownAfterACrash) {
   EXPECT_THAT(read_times(), ElementsAre(161s, 11s, 50s));
 }
 
+TEST_F(OutageStoreTest, FileWithoutTheAddedTablesOpensWhole) {
+  write_pass({.outages = {make_outage(1s)}});
+  store.reset();
+  SqliteConnection(get_path(kOutageFileName))
+      .execute_script(
+          "DROP TABLE clock; DROP TABLE neighbors; DROP TABLE unverified_periods; "
+          "ALTER TABLE outages DROP COLUMN routers");
+  advance_time(60s);
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 62s, 0s));
+  EXPECT_THAT(read_page().unknown_periods, IsEmpty());
+}
+
 TEST_F(OutageStoreTest, NewerFormatIsLeftUnchanged) {
   store.emplace(directory.get_path(), clock_id);
   SqliteConnection(get_path(kOutageFileName)).execute_script("PRAGMA user_version = 2");
@@ -358,6 +372,8 @@ TEST_F(OutageStoreTest, ChangeRecordsSupplyThePeriodsThatACrashHasLost) {
                  .outages = {{.number = 1, .name = "t", .start = now.wall, .precedes_session = true}}});
 
   EXPECT_THAT(read_times(), ElementsAre(101s, 0s, 1s));
+  EXPECT_EQ(read_page({.customer = "Acme"}).unknown_tunnel_periods.at(0).time.end, kFirstStart + 101s);
+  EXPECT_THAT(read_page({.customer = "Bank"}).unknown_tunnel_periods, IsEmpty());
   const std::vector<AvailabilityView> rows = read_rows({});
   EXPECT_TRUE(rows.at(0).is_deleted);
   EXPECT_EQ(std::tuple(rows.at(1).service_time, rows.at(1).downtime, rows.at(1).is_deleted),
