@@ -40,6 +40,9 @@ The other violations were `down` events up to 0.1 s late. No run lost an adjacen
 
 Idle, the lab took 0.19 cores with 0.3.0. With the thread it takes about 0.12 for the threads and 0.12 for the loops, and 0.17 for the loops if they keep their keepalives.
 
+On 32 quiet cores, `pomona-600` was slower than 0.3.0 with the first commit that enabled the thread, which also had other changes: a conduit's p99 was 45 to 49 ms instead of 31 to 41, a site's 122 to 151 instead of 59 to 80, the CPU time 14% higher, and the last convergence took 1 s instead of 0.2.
+Three changes followed from reading: the loop wakes no thread in a repair window, sends every third keepalive instead of every fifth, and skips none while the database changes.
+
 ## What failed
 
 - **The first version never left the overload.** It noticed a head-end's evidence only at its limit, took each look for a return of expired evidence, and woke the loop: 16 wake-ups a second for each thread and each loop, instead of 5. The threads grew to 0.55 of the core.
@@ -47,4 +50,5 @@ Idle, the lab took 0.19 cores with 0.3.0. With the thread it takes about 0.12 fo
 - **"Only on links that the window has measured as fast"** left the thread idle where it is needed: between machines, a saturated loop measures no link as fast. Hence the list that doubles.
 - **A grace for the thread's own wait** renewed leases after a pause. The loop's graces already cover it.
 - **Ages outside the send window** tipped a link with a token bucket over in 10 of 10 seeds, against 4 of 10. The cause was older: a queue counted twice against the lease.
+- **A loop that was stopped in its sleep** counted as hung only from the end of that sleep, and a tester saw its tunnel up for 2.06 s. Evidence now passes a sleeping loop's last progress by at most 80 ms.
 - **Batches of 200 ms** made signaling slow, because early keepalives no longer end them. Traces timed out in the saturated ring at 200, 150 and 120 ms, and pass at 100.

@@ -18,8 +18,9 @@ constexpr Duration kStreamTimeout = std::chrono::seconds(4);
 constexpr Duration kStallGrace = std::chrono::seconds(3);
 // A loop that has waited this long for a core is of no use to its neighbors, although its thread runs.
 constexpr Duration kMaxThreadLeaseExtension = std::chrono::seconds(30);
-// On a link whose threads relay, the loops' keepalives carry only acknowledgments and digests.
-constexpr Duration kRelayedKeepaliveInterval = std::chrono::milliseconds(900);
+// On a link whose threads relay, the loops' keepalives carry only acknowledgments and digests. The evidence
+// in a RepairResv is no newer than the last one, and must stay below the age limits of an ordinary path.
+constexpr Duration kRelayedKeepaliveInterval = std::chrono::milliseconds(500);
 constexpr Duration kMaxQuietRoundTrip = std::chrono::milliseconds(100);
 // Four times what a peer needs to handle a byte of signaling.
 constexpr Duration kPayloadByteTime{1};

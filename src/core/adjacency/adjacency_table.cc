@@ -237,10 +237,10 @@ bool AdjacencyTable::run_timers(bool may_advance, UnixTime database_change_time)
   context_.overload.record_tick(next_tick_, context_.now.monotonic);
   const LeaseGrace grace = context_.overload.get_lease_grace();
   next_tick_ = context_.now.monotonic + keepalive_interval_;
-  // Digests show a lost record once the database has stopped changing.
+  // Keepalives carry the records that wait for a frame, and the digests that show a lost one.
   const bool is_changing = std::exchange(database_change_time_, database_change_time) != database_change_time;
   digest_exchange_end_ = is_changing ? context_.now.monotonic + kDigestExchangeTime : digest_exchange_end_;
-  const bool needs_digests = !is_changing && context_.now.monotonic < digest_exchange_end_;
+  const bool needs_digests = context_.now.monotonic < digest_exchange_end_;
   for (Adjacency& adjacency : adjacencies_) {
     const bool may_skip = !needs_digests && adjacency.may_skip_keepalive(context_.now.monotonic);
     adjacency.handle_keepalive_tick(grace, context_.overload.is_batching(), has_stall_notices_);

@@ -16,7 +16,7 @@ namespace pomona {
 // What the host has observed of the event loop.
 struct LoopState {
   TimePoint due_time = kNever;  // When it last made progress, or when its sleep was to end.
-  // Since then it is blocked or spins. One that only waits for a core is not hung.
+  // Since then it may be blocked or spin. One that only waits for a core is not hung.
   TimePoint hung_since = kNever;
 };
 

@@ -81,7 +81,8 @@ void LivenessSessions::apply_notification() {
 
 bool LivenessSessions::take_wakeup() {
   channel_.set_report_deadline(std::max(evidence_.get_change_time(), context_.now.monotonic));
-  return channel_.take_wakeup();
+  // The thread would take the core from the repairs, and its next tick is soon enough for them.
+  return context_.now.monotonic >= context_.overload.get_repair_window_end() && channel_.take_wakeup();
 }
 
 std::size_t LivenessSessions::count_relayed_links() const {

@@ -14,6 +14,10 @@ constexpr milliseconds kSuspectExpiryLead{400};
 
 // A list that takes several keepalives is complete within half of the time that the path has.
 constexpr Duration kMaxListingTime = kPathAgeBudget / 2;
+// A link whose window admits this many ages has the capacity for a pass in each keepalive interval. Slower
+// passes would add up along a path of such links.
+constexpr std::size_t kMinFastPartSize = 16'384;
+constexpr Duration kFastListingTime = milliseconds(200);
 // From the first lost datagram until its ages are repeated on the stream.
 constexpr milliseconds kDatagramFallbackTime{500};
 
@@ -210,7 +214,8 @@ std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t 
   }
   link.is_list_partial = ages.size() < link.labels.size();
   if (link.is_list_partial) {
-    const Duration interval = kMaxListingTime * std::ssize(ages) / std::ssize(link.labels);
+    const Duration pass_time = ages.size() >= kMinFastPartSize ? kFastListingTime : kMaxListingTime;
+    const Duration interval = pass_time * std::ssize(ages) / std::ssize(link.labels);
     // A long path has less time to spare, so the next part is also due once any age has reached its limit.
     link.tick_time = now + interval;
     for (const Label label : link.labels) {

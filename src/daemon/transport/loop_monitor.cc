@@ -33,12 +33,13 @@ LoopState LoopMonitor::sample_state(TimePoint now) {
   if (std::exchange(due_time_, due_time) != due_time) {
     start_cpu_time_ = previous_cpu_time;
   }
-  if (now <= due_time + kToleratedLoopDelay ||
-      (last_cpu_time_ - start_cpu_time_ < kMaxSliceCpuTime && is_loop_runnable())) {
+  if (now > due_time + kToleratedLoopDelay && last_cpu_time_ - start_cpu_time_ < kMaxSliceCpuTime &&
+      is_loop_runnable()) {
     healthy_time_ = now;
     return {.due_time = due_time};
   }
-  return {.due_time = due_time, .hung_since = std::max(healthy_time_, due_time)};
+  return {.due_time = due_time,
+          .hung_since = std::max(healthy_time_, poller_.get_progress_time() + kMaxSliceCpuTime)};
 }
 
 void LoopMonitor::set_loop_urgent(bool is_urgent) {

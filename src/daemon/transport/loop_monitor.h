@@ -10,8 +10,9 @@ namespace pomona {
 
 class LoopMonitor {
  public:
-  // A loop that uses this much CPU time without polling spins.
-  static constexpr Duration kMaxSliceCpuTime = std::chrono::milliseconds(100);
+  // A loop that uses this much CPU time without polling spins. Evidence also passes the last progress of a
+  // loop that sleeps by this much at most, since it may never wake. It is less than kMaxWakeupDelay.
+  static constexpr Duration kMaxSliceCpuTime = std::chrono::milliseconds(80);
 
   // The calling thread is the one that runs `poller`.
   explicit LoopMonitor(const Poller& poller);
@@ -31,7 +32,7 @@ class LoopMonitor {
   bool is_urgent_ = false;
   clockid_t cpu_clock_{};
   TimePoint due_time_;         // At the last sample.
-  TimePoint healthy_time_;     // Of the last sample that found the loop not hung.
+  TimePoint healthy_time_;     // Of the last sample that found the loop waiting for a core.
   Duration last_cpu_time_{};   // At the last sample.
   Duration start_cpu_time_{};  // At the last sample before `due_time_` was set.
 };

@@ -31,16 +31,17 @@ void Poller::Watch::set_events(std::uint32_t events) {
   events_ = events;
 }
 
-Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)), due_time_(read_monotonic_clock()) {
+Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  record_progress();
   POMONA_CHECK(epoll_.is_open(), "epoll_create1: {}", format_system_error());
 }
 
 void Poller::wait_and_run_handlers(Duration timeout) {
   ready_events_.resize(std::max<std::size_t>(watch_count_, 1));
-  due_time_.store(read_monotonic_clock() + timeout, std::memory_order_relaxed);
+  record_progress(timeout);
   int ready_count = wait_for_events(timeout);
   if (timeout > Duration::zero()) {
-    due_time_.store(read_monotonic_clock(), std::memory_order_relaxed);
+    record_progress();
   }
   if (ready_count < 0) {
     // A stop has interrupted the wait. The caller relies on the input that has arrived during that stop.
@@ -55,8 +56,14 @@ void Poller::wait_and_run_handlers(Duration timeout) {
 }
 
 void Poller::sleep_until(TimePoint time) {
-  due_time_.store(time, std::memory_order_relaxed);
+  record_progress(time - read_monotonic_clock());
   std::this_thread::sleep_for(time - read_monotonic_clock());
+}
+
+void Poller::record_progress(Duration timeout) {
+  const TimePoint now = read_monotonic_clock();
+  progress_time_.store(now, std::memory_order_relaxed);
+  due_time_.store(now + timeout, std::memory_order_relaxed);
 }
 
 int Poller::wait_for_events(Duration timeout) {

@@ -47,14 +47,18 @@ class Poller {
 
   // Blocks until `time`, whichever descriptors are ready.
   void sleep_until(TimePoint time);
-  // When the calling thread of the above last returned from one of them, or is to. Any thread may call it.
+  // When the calling thread of the above last entered or left one of them. Any thread may call it.
+  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_.load(std::memory_order_relaxed); }
+  // The same, or when its wait is to end.
   [[nodiscard]] TimePoint get_due_time() const { return due_time_.load(std::memory_order_relaxed); }
 
  private:
+  void record_progress(Duration timeout = {});
   // Returns the number of entries that it has filled in `ready_events_`, or -1.
   int wait_for_events(Duration timeout);
 
   FileDescriptor epoll_;
+  std::atomic<TimePoint> progress_time_;
   std::atomic<TimePoint> due_time_;
   bool has_epoll_pwait2_ = true;
   std::size_t watch_count_ = 0;

@@ -32,6 +32,12 @@ TEST_F(LoopMonitorTest, RunnableLoopIsNotHungUntilItSpins) {
   EXPECT_EQ(sample_overdue_state().hung_since, kNever);
 }
 
+TEST_F(LoopMonitorTest, LoopThatIsNotOverdueVouchesOnlyForItsLastProgress) {
+  poller.run_ready_handlers();
+  EXPECT_LT(monitor.sample_state(poller.get_due_time()).hung_since,
+            poller.get_progress_time() + kMaxWakeupDelay);
+}
+
 TEST_F(LoopMonitorTest, BlockedLoopIsHung) {
   poller.run_ready_handlers();
   auto hang_time = std::async(std::launch::async, [this] {
