@@ -14,4 +14,5 @@ Status: open; faster growth cost an adjacency on a shared bottleneck
   | No limit | 0 | 0 | Not run; 3 of the 4 `SharedBottleneck` tests fail |
 
   A lost adjacency is worse than a late repair, and neither faster growth ends the symptom.
+- **Since then:** After the liveness thread and other changes, 200 tunnels passed 5 of 5 runs, and 1,000 at 10 Mbit/s 3 of 3. 1,000 tunnels at 2 Mbit/s still have the symptom.
 - **Test:** `tests/known_issues/scripts/slow_start_outlasts_evidence.py`, expected to fail.

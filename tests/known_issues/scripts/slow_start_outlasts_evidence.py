@@ -1,6 +1,6 @@
 """Repaired tunnels read `unconfirmed` first, because their idle bypass opens its window slowly.
 
-Trigger: 200 tunnels use a-b-c-d, and b_c is cut. The bypass b-e-c is idle. These five links have
+Trigger: 1,000 tunnels use a-b-c-d, and b_c is cut. The bypass b-e-c is idle. These five links have
 2 Mbit/s and 100 ms each, and the network has 30 links.
 Expected: no `down` event. CONTROL=1 keeps the delay, without the rate limit.
 """
@@ -11,7 +11,7 @@ from lab_support import Lab, make_link, make_topology
 from map_support import IS_CONTROL, Shaper, exit_with_verdict, get_first_free_port, insert_proxies
 
 RATE_KBIT_PER_S = None if IS_CONTROL else 2000
-TUNNEL_COUNT = 200
+TUNNEL_COUNT = 1000
 DELAY_MS = 100
 
 
