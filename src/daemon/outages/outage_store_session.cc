@@ -31,8 +31,10 @@ void OutageStore::write_presence(Instant now) {
           (stored->clock_id == clock_id_ ? stored->clock_offset_us - get_clock_offset_us(now) : 0);
       heartbeat_file_->write_heartbeat(*stored);
     }
-  } catch (const std::runtime_error& error) {
-    handle_failure(error, {.now = now});
+  } catch (const std::runtime_error&) {
+    // The next batch meets the same failure, and reports it.
+    statements_.clear();
+    connection_.reset();
   }
 }
 
