@@ -195,7 +195,8 @@ class OutageRules:
 
     def has_run_without_record(self, router, start, end):
         """Whether `router` started or resumed in that time, and was stopped again."""
-        return sum(start <= outage.start.latest + self.record.max_fault_delay_s and outage.start.earliest <= end
+        earliest = start - self.record.max_fault_delay_s
+        return sum(earliest <= outage.start.latest and outage.start.earliest <= end
                    for outage in self.timeline.router_outages[router]) > 1
 
     def check_availability(self):
