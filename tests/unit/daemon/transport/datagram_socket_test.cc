@@ -16,7 +16,8 @@ class DatagramSocketTest : public testing::Test {
     return open_datagram_socket(parse_numeric_address({host, 0}).value()).value();
   }
 
-  static DatagramTarget make_target(const FileDescriptor& from, const std::string& own_host, const FileDescriptor& to) {
+  static DatagramTarget make_target(const FileDescriptor& from, const std::string& own_host,
+                                    const FileDescriptor& to) {
     return {from.get(), DatagramAddress::narrow(parse_numeric_address({own_host, 0}).value()),
             DatagramAddress::narrow(find_own_address(to).value())};
   }
@@ -27,9 +28,10 @@ class DatagramSocketTest : public testing::Test {
     poll(&request, 1, 10'000);
     std::vector<std::pair<std::string, std::size_t>> datagrams;
     TransportCounters counters;
-    receive_datagrams(socket.get(), counters, [&](auto datagram, const DatagramAddress& source, TimePoint /*time*/) {
-      datagrams.emplace_back(convert_to_endpoint(source.widen()).host, datagram.size());
-    });
+    receive_datagrams(socket.get(), counters,
+                      [&](auto datagram, const DatagramAddress& source, TimePoint /*time*/) {
+                        datagrams.emplace_back(convert_to_endpoint(source.widen()).host, datagram.size());
+                      });
     return datagrams;
   }
 
