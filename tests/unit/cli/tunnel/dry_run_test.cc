@@ -1,6 +1,8 @@
 // Each dry run is compared with the real run, which changes a simulated network.
 #include "cli/tunnel/dry_run.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "random_network.h"
 
 namespace pomona {
@@ -260,6 +262,11 @@ TEST(KnownSeedDryRuns, LetTheNextWaveOvertakeAVictim) {
 
 TEST(KnownSeedDryRuns, PredictARestoreThatOnceEndedBeforeItsVictimReturned) {
   EXPECT_EQ(RandomTableTrial(50'841, /*scale=*/1).run_trial().different_count, 0);
+}
+
+// An expected failure: see journal/bugs/dry_run_calls_wrong_row_certain.md.
+TEST(KnownSeedDryRuns, StillMissAPairThatOvertakesAWaitingRow) {
+  EXPECT_NONFATAL_FAILURE(RandomTableTrial(19'730'456, /*scale=*/1).run_trial(), "t0 was predicted to be ok");
 }
 
 TEST(KnownSeedDryRuns, AgreeOnATunnelWhosePartnerHasChanged) {
