@@ -141,3 +141,16 @@ The third row was a real bug in the first version of this work, which the test f
 
 Wrong guesses: an exact comparison failed 50 of 200 seeds, mostly because a repeated search refreshes the details of a reason. Without those, 3 of 200 differed even between two runs without restarts, by races between moves.
 So an outcome that differs must be one that some run without restarts has, with other latencies and a later action. Five of 1,000 still failed, because a restart shifts the retry timers for 2 s, and the next step now waits for that. Then 800 of 800 passed.
+
+### The upgrade from 0.3.0
+
+`router restart --all` at `-O1` on four shared cores, under 20 writes a second, with protected tunnels and repeated availability reports. One run each. No write was lost.
+
+| Network | Direction | Result |
+| --- | --- | --- |
+| `pomona-60` | From 0.3.0 | 10 s, no outage or changed path |
+| `pomona-60` | Back to 0.3.0, before the new link protocol | The same |
+| `pomona-600` | From 0.3.0 | It stopped after 478 routers, when 84 tunnels read `unconfirmed` |
+| `pomona-600` | From 0.3.0, with `--parallel 3` and fewer reports | No outage or changed path. It stopped after 436 routers, when an old one gave up on evidence that stayed too old |
+
+The last two ran 150 routers on a core, at which 0.3.0 reports working tunnels down without any restart. Their stops were not traced further, and the run on 16 cores is still to do.
