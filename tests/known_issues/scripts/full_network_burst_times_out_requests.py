@@ -1,15 +1,8 @@
 """Sends a burst of 5,000 requests into a nearly full network, and cuts a conduit 20 ms later.
 
-Trigger: 60 routers on one core, with 229 links of 10 Gbit/s and 1 to 10 ms. About half of the
-burst fits.
+Trigger: 60 routers on one core with 229 links of 10 Gbit/s and 1 to 10 ms. About half of the burst fits.
 Expected: each request is acknowledged, or refused with a reason. Exits with 1 if any request gets 503
 `timeout` at the end of request_timeout.
-Cause: a request finds the full links one at a time. SetupEngine::retry_setup in
-src/core/tunnels/setup_engine.cc signals another path after each refusal, and
-SetupEngine::await_ledger_reports then queries every owner of the blocking cut. Any reply that shows room, or
-a claim in progress, starts another round (check_obstacles in src/core/tunnels/obstacle_check.cc). Nothing
-bounds the rounds but request_timeout. Head-ends share no reply, so the queries saturate the cores, and the
-late routers batch each message.
 CONTROL=1 gives each link 400 Gbit/s, so that every request fits.
 """
 import collections
