@@ -56,9 +56,14 @@ Json compute_curve(std::span<const TunnelDowntime> restored, std::size_t tunnel_
 }  // namespace
 
 bool FailureSummarizer::Failure::is_joinable(const OutageView& outage) const {
-  return cause == get_failure_cause(outage) && outage.start - last_start <= kMaxStartGap &&
-         outage.start - start <= kFailureReportDeadline &&
-         (links.empty() || outage.links.empty() || shares_element(outage));
+  if (cause != get_failure_cause(outage) || outage.start - start > kFailureReportDeadline) {
+    return false;
+  }
+  const bool is_close = outage.start - last_start <= kMaxStartGap;
+  // One link of a conduit may be dated by its last keepalive, and the others by their loss of signal.
+  return links.empty() || outage.links.empty()
+             ? is_close
+             : shares_element(outage) && (is_close || outage.start < first_end);
 }
 
 // Routers that fail together are one failure, such as that of a site.
@@ -77,6 +82,7 @@ void FailureSummarizer::Failure::add_outage(OutageView outage) {
   links.insert(outage.links.begin(), outage.links.end());
   routers.insert(outage.routers.begin(), outage.routers.end());
   last_start = std::max(last_start, outage.start);
+  first_end = std::min(first_end, outage.end.value_or(UnixTime::max()));
   outages.push_back(std::move(outage));
 }
 

@@ -37,6 +37,7 @@ class FailureSummarizer {
     std::string cause;
     UnixTime start;
     UnixTime last_start;
+    UnixTime first_end = UnixTime::max();
     std::set<std::string> links;
     std::set<std::string> srlgs;
     std::set<std::string> routers;

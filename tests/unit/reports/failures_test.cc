@@ -63,6 +63,13 @@ TEST(Failures, CutsOfTwoConduitsAreTwoFailuresWithEachTunnelsOwnDuration) {
   EXPECT_EQ(failures[1]["median_us"], 24'000);
 }
 
+TEST(Failures, LinkOfAConduitThatIsDatedEarlyBelongsToItsCut) {
+  EXPECT_EQ(summarize_failures({make_link_outage(9600ms, 10'020ms, "ab", "duct"),
+                                make_link_outage(10s, 10'022ms, "cd", "duct")})
+                .size(),
+            1);
+}
+
 TEST(Failures, CountsATunnelWithTwoOutagesOnce) {
   std::vector outages{make_outage(10s, 10'020ms), make_outage(10'200ms, 10'230ms)};
   outages[1].name = outages[0].name;
