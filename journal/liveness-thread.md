@@ -16,7 +16,7 @@ A throwaway prototype had compared the options on 152 routers on one core, of wh
 
 ## Decisions
 
-- **The thread is raised, and the loop is not lowered.** Nice 19 would give a loop 1.5% of the weight of any other process in its group, routers of 0.3.0 during an upgrade included, and it survives `execve`. The price is that an unprivileged router gets no priority. It then keeps the loop's graces. That case is unmeasured.
+- **The thread is raised, and the loop is not lowered.** Nice 19 would give a loop 1.5% of the weight of any other process in its group, routers of 0.3.0 during an upgrade included, and it survives `execve`. The price is that an unprivileged router gets no priority. It then keeps the loop's graces. The table below has one run of that case.
 - **A second socket on the same port.** A classic BPF program of three instructions sorts datagrams by the highest bit of the sequence number. A second port would need new firewall rules. With one socket, either the loop's datagrams wait for the thread's next pass, or a loop that is preempted after `recvmmsg` holds the thread's.
 - **Tags count for each label,** so most take one byte. They restart at 0 with each connection, which spares the handover and the upgrade from 0.3.0 any new field.
 - **The loop's path stays** for neighbors of version 3, links without UDP, slow or lossy links, lists of over 8,192 ages, and short timers. So stall notices, the lease graces and the lowered age limits are bypassed where the threads are punctual, but not deleted. Deleting them needs the thread to take over the send window's pacing of ages and the heartbeats of short timers.
@@ -35,13 +35,26 @@ A throwaway prototype had compared the options on 152 routers on one core, of wh
 | No lease grace between punctual threads | 29; 214 | 0 | 51; 14% | 2.1; 1.8 s |
 | The loop is raised while a tunnel's evidence is 1.8 to 2 s old | 44; 32; 61 | 0 | 23; 17; 19% | 1.6 to 2.1 s |
 | **Instead, until it has run after its next expiry** | 0; 4 refused writes with 100 ms and nice −15 | 0 | 14; 32% | 2.2; 1.6 s |
+| The code at the end of the session | 0 | 0 | 33% | Not noted |
+| The same without `CAP_SYS_NICE` | 67 | None among those listed | 53% | Not noted |
 
-The other violations were `down` events up to 0.1 s late. No run lost an adjacency without a fault. The threads waited 0.1 to 0.4 ms for the core on average. The optimized 0.3.0 had 2 violations and 79% in its one run, so this load is near the threshold.
+The other violations were `down` events up to 0.1 s late. No run lost an adjacency without a fault. The threads waited 0.1 to 0.4 ms for the core on average. The optimized 0.3.0 had 2 violations and 79% in its one run, so this load is near the threshold. A second run of 0.3.0 at `-O1` had 1,333 and 63%. The final code was idle again 18 to 20 s after the loss.
 
-Idle, the lab took 0.19 cores with 0.3.0. With the thread it takes about 0.12 for the threads and 0.12 for the loops, and 0.17 for the loops if they keep their keepalives.
+Idle, the lab took 0.19 cores with 0.3.0. With the thread it took about 0.12 for the threads and 0.12 for the loops while they sent every fifth keepalive (now every third, unmeasured), and 0.17 for the loops if they keep their keepalives.
 
 On 32 quiet cores, `pomona-600` was slower than 0.3.0 with the first commit that enabled the thread, which also had other changes: a conduit's p99 was 45 to 49 ms instead of 31 to 41, a site's 122 to 151 instead of 59 to 80, the CPU time 14% higher, and the last convergence took 1 s instead of 0.2.
 Three changes followed from reading: the loop wakes no thread in a repair window, sends every third keepalive instead of every fifth, and skips none while the database changes.
+They recover only a part. Two conduit cuts and a silent one on 152 routers and 3 cores, one run each, p50 / p99 in ms:
+
+| Build | First cut | Second cut | Silent cut | CPU time |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 23 / 32 | 17 / 26 | 757 / 792 | 38 s |
+| Before the three changes | 31 / 42 | 29 / 43 | Not noted | Not noted |
+| After them | 30 / 39 | 22 / 29 | 777 / 812 | 47 s |
+| After them, under `perf` | 33 / 42 | 31 / 43 | Not noted | Not noted |
+
+In the first 35 ms after a cut, the threads have 4% of the samples and the loop's evidence code about 3%. The rest of the difference is unexplained: bisect the session's commits next.
+The last convergence is a multiple of the pacing tick, and 0.3.0 also shows 1.07 s in some runs.
 
 ## What failed
 
