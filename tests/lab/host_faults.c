@@ -97,6 +97,9 @@ int getaddrinfo(const char* name, const char* service, const struct addrinfo* hi
     usleep(has_fault("slow_dns") ? 500000 : 0);
   }
   __typeof__(getaddrinfo)* resolve_name = dlsym(RTLD_NEXT, "getaddrinfo");
+  if (strcmp(name, "looked-up.test") == 0 && (hints->ai_flags & AI_NUMERICHOST)) {
+    return EAI_NONAME;
+  }
   if (strcmp(name, "two-addresses.test") == 0) {
     return hints->ai_flags & AI_NUMERICHOST ? EAI_NONAME
                                             : resolve_name("127.0.0.2", service, hints, result) ||

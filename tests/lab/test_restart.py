@@ -95,7 +95,7 @@ def test_a_silent_name_server_delays_no_reconnection(create_lab, tmp_path):
     lab.start(make_ring(), env=make_fault_environment(tmp_path))
     lab.add_tunnel("r0", "video", "r1", 1000)
     paths = list_paths(lab)
-    replace_in_file(lab.get_config_path("r0"), r'address = "127.0.0.1', 'address = "router.test')
+    replace_in_file(lab.get_config_path("r0"), r'address = "127.0.0.1', 'address = "looked-up.test')
     assert lab.call_api("r0", "POST", "/v1/reload")[0] < 300
     (tmp_path / "silent_dns_after_restart").touch()
     lab.run("router", "restart", "r0", "--timeout", "10")

@@ -304,13 +304,16 @@ TEST_F(Restart, KeepsTheDampingOfALink) {
 // A record without the load would look like a relieved link, which starts a reoptimization.
 TEST_F(Restart, AdvertisesNoLowerLoad) {
   start_network(make_diamond());
+  add_tunnel("a/transit", {"d", 100});
   set_load("bd", 500);
   wait_for_convergence();
   EXPECT_EQ(
       get_outcome(run_command("a", PutTunnel{"t", {"d", 100}, {}, RestoreOptions{.path = {"ac", "cd"}}})),
       "ok");
-  restart_without_outage("b");
-  run_for(5s);
+  for (int round = 0; round < 20; ++round) {  // The record's timer decides whether it leaves.
+    restart_without_outage("b");
+    run_for(2100ms);
+  }
   EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cd"));
   EXPECT_EQ(get_outcome(run_command("a", ReoptimizeTunnels{})), "ok");
 }
@@ -348,14 +351,15 @@ TEST_F(Restart, StartsNoReoptimizationWhileAStandbyPathIsMissing) {
 TEST_F(Restart, OfAnOwnerAndAReplicaNeedsNoMoreReplicasThanBefore) {
   start_network(make_diamond());
   add_tunnel("a/t", {"b", 100});
-  apply_action(KillRouterAction{"d"});
+  apply_action(KillRouterAction{"c"});
   run_for(3s);
-  submit_command("c", RestartRouter{});
-  submit_command("b", RestartRouter{});
-  hand_over("a");
-  run_for(5s);
-  EXPECT_EQ(get_outcome(resize_tunnel("a/t", 200)), "ok");
-  apply_action(StartRouterAction{"d"});
+  for (int round = 0; round < 10; ++round) {
+    submit_command("a", RestartRouter{});
+    submit_command("d", RestartRouter{});
+    run_for(5s);
+    EXPECT_EQ(get_outcome(resize_tunnel("a/t", 200 + round)), "ok");
+  }
+  apply_action(StartRouterAction{"c"});
 }
 
 TEST_F(Restart, OfAReplicaKeepsItsCopyCaughtUp) {
