@@ -20,12 +20,22 @@ void FlowReconciler::expect_changes(std::span<const FlowChange> changes, bool re
 }
 
 void FlowReconciler::clear_actual_flows() {
-  for (auto& [key, flow] : flows_) {
-    flow.actual.reset();
-    changed_keys_.insert(changed_keys_.end(), key);
+  for (std::uint8_t table = 0; table < openflow::kTableCount; ++table) {
+    clear_actual_table(table);
   }
-  actual_counts_ = {};
   clear_limits();
+}
+
+void FlowReconciler::clear_actual_table(std::uint8_t table) {
+  for (auto flow = flows_.lower_bound({table}); flow != flows_.end() && flow->first.table == table; ++flow) {
+    flow->second.actual.reset();
+    changed_keys_.insert(changed_keys_.end(), flow->first);
+  }
+  actual_counts_.counts.at(table) = 0;
+}
+
+void FlowReconciler::rewrite_table(std::uint8_t table) {
+  rewritten_tables_.insert(table);
 }
 
 bool FlowReconciler::record_update(const openflow::FlowUpdate& update) {
@@ -44,6 +54,11 @@ bool FlowReconciler::record_update(const openflow::FlowUpdate& update) {
 
 void FlowReconciler::record_commit(const Bundle& bundle) {
   for (const FlowChange& change : bundle) {
+    if (change.clears_table) {
+      clear_actual_table(change.table);
+      rewritten_tables_.erase(change.table);
+      continue;
+    }
     set_actual_flow(change.make_key(),
                     change.instructions
                         ? std::optional(ActualFlow{openflow::encode_instructions(*change.instructions)})
@@ -82,13 +97,22 @@ void FlowReconciler::clear_limits() {
 // The prefix and the tunnel table change together, since a tunnel can get new prefixes and a new tail-end at
 // once.
 std::deque<Bundle> FlowReconciler::plan_bundles() {
-  if (changed_keys_.empty()) {
+  for (const std::uint8_t table : rewritten_tables_) {
+    clear_actual_table(table);
+  }
+  if (changed_keys_.empty() && rewritten_tables_.empty()) {
     return {};
   }
   changed_keys_.merge(std::exchange(deferred_keys_, {}));
   Bundle changes = list_changes(std::exchange(changed_keys_, {}));
   defer_excess_flows(changes);
   block_covering_prefixes(changes);
+  if (!rewritten_tables_.empty()) {
+    for (const std::uint8_t table : rewritten_tables_) {
+      changes.insert(changes.begin(), {.table = table, .clears_table = true});
+    }
+    return {std::move(changes)};
+  }
   const bool changes_prefixes = std::ranges::count(changes, kPrefixTable, &FlowChange::table) > 0;
   const auto other_changes = std::ranges::stable_partition(
       changes, [&](const FlowChange& change) { return changes_prefixes && change.table != kLabelTable; });

@@ -18,6 +18,9 @@ class FlowReconciler {
 
   // The switch has no flow until record_update says so.
   void clear_actual_flows();
+  // The next bundle clears `table` and adds its flows again. That also removes a flow whose match
+  // OpenFlow 1.4 cannot express.
+  void rewrite_table(std::uint8_t table);
   // Returns whether the switch now differs in that flow.
   bool record_update(const openflow::FlowUpdate& update);
   void record_commit(const Bundle& bundle);
@@ -46,6 +49,7 @@ class FlowReconciler {
     std::optional<ActualFlow> actual;
   };
 
+  void clear_actual_table(std::uint8_t table);
   void set_actual_flow(const openflow::FlowKey& key, std::optional<ActualFlow> actual);
   // Returns nullopt if the switch needs no change to have `instructions` under `key`.
   [[nodiscard]] std::optional<openflow::FlowChange> find_change(
@@ -59,6 +63,7 @@ class FlowReconciler {
   std::map<openflow::FlowKey, Flow> flows_;
   std::set<openflow::FlowKey> changed_keys_;
   std::set<openflow::FlowKey> deferred_keys_;  // Those without room, and the prefixes that cover them.
+  std::set<std::uint8_t> rewritten_tables_;
   openflow::FlowCounts actual_counts_;
   std::map<std::uint8_t, std::int64_t> limits_;  // The number of flows at which a table was full.
 };

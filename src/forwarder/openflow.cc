@@ -25,7 +25,7 @@ enum class MessageType : std::uint8_t {
   kBundleAdd = 34,
 };
 enum class MultipartType : std::uint8_t { kTableStatistics = 3, kPortDescription = 13, kFlowMonitor = 16 };
-enum class FlowCommand : std::uint8_t { kAdd = 0, kDeleteStrict = 4 };
+enum class FlowCommand : std::uint8_t { kAdd = 0, kDelete = 3, kDeleteStrict = 4 };
 enum class FlowEvent : std::uint8_t { kRemoved = 2, kModified = 3, kAbbreviated = 4 };
 enum class BundleControl : std::uint8_t { kOpen = 0, kCommit = 4, kCommitReply = 5, kDiscard = 6 };
 enum class InstructionType : std::uint8_t { kGotoTable = 1, kWriteMetadata = 2, kApplyActions = 4 };
@@ -201,7 +201,8 @@ std::string encode_bundle_control(BundleControl control) {
 // With a cookie mask of only ones, Open vSwitch would compare each deletion with every flow of that cookie.
 std::string encode_bundled_change(const FlowChange& change, std::uint32_t transaction_id) {
   const std::string cookie_and_mask = encode_number<8>(kCookie) + encode_number<8>(0);
-  const FlowCommand command = change.instructions ? FlowCommand::kAdd : FlowCommand::kDeleteStrict;
+  const FlowCommand deletion = change.clears_table ? FlowCommand::kDelete : FlowCommand::kDeleteStrict;
+  const FlowCommand command = change.instructions ? FlowCommand::kAdd : deletion;
   const std::string idle_and_hard_timeouts =
       encode_number<2>(0) + encode_number<2>(change.hard_timeout.count());
   const std::string any_buffer_port_and_group(12, '\xff');

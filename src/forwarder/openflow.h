@@ -65,6 +65,7 @@ struct FlowChange {
   Match match;
   std::optional<Instructions> instructions;
   std::chrono::seconds hard_timeout{};  // 0 is none.
+  bool clears_table = false;            // It deletes every flow of the table instead.
 
   [[nodiscard]] FlowKey make_key() const { return {table, priority, match}; }
   bool operator==(const FlowChange&) const = default;

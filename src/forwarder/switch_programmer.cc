@@ -106,6 +106,11 @@ bool SwitchProgrammer::start_step(TimePoint now) {
 tl::expected<void, std::string> SwitchProgrammer::finish_lease(const openflow::FlowCounts& message,
                                                                TimePoint now) {
   if (message.counts != reconciler_.get_actual_counts().counts) {
+    for (std::uint8_t table = 0; table < openflow::kTableCount; ++table) {
+      if (message.counts.at(table) != reconciler_.get_actual_counts().counts.at(table)) {
+        reconciler_.rewrite_table(table);
+      }
+    }
     return tl::unexpected(fmt::format("the switch's tables have {} flows, but it has reported {}",
                                       fmt::join(message.counts, ", "),
                                       fmt::join(reconciler_.get_actual_counts().counts, ", ")));
@@ -189,7 +194,8 @@ tl::expected<void, std::string> SwitchProgrammer::handle_updates(const openflow:
   for (const openflow::FlowUpdate& update : message.updates) {
     const bool differs = reconciler_.record_update(update);
     if (state_ != State::kListing) {
-      needs_lease_ |= update.key == lease_key;
+      // The counts of a renewal show whether the correction has worked.
+      needs_lease_ |= differs || update.key == lease_key;
       has_foreign_changes_ |= differs || update.key == lease_key;
       foreign_change_count_ += differs ? 1 : 0;
     }

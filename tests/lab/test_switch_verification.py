@@ -190,6 +190,15 @@ def test_check_names_a_port_that_is_down_and_a_new_router_without_a_forwarder(la
 
 
 @needs_switch
+def test_a_foreign_flow_that_no_strict_deletion_matches_is_removed(lab):
+    for table in range(4):
+        run_in_switch(lab, "r1", "ovs-ofctl", "-O", "OpenFlow10", "add-flow", "bridge",
+                      f"table={table},arp,dl_vlan=0xffff,actions=drop")
+        wait_until(lambda: is_switch_equal(lab, "r1") and not get_switch_error(lab, "r1"))
+    assert carries_packets(lab, "video")
+
+
+@needs_switch
 def test_a_burst_of_foreign_flows_that_pauses_the_monitor_is_removed(lab):
     path = lab.directory / "flows"
     path.write_text("".join(f"table=3,metadata={index},actions=drop\n" for index in range(20_000)))

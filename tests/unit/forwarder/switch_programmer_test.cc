@@ -105,6 +105,8 @@ TEST_F(SwitchProgrammerTest, EndlessCorrectionsArePacedAndReported) {
   int correction_count = 0;
   for (; correction_count < 1000 && !deliver_message(foreign_flow).empty(); ++correction_count) {
     deliver_message(openflow::BundleCommitted{});
+    deliver_message(openflow::FlowCounts{{2, 2, 0, 0}});
+    deliver_message(openflow::BundleCommitted{});
   }
   EXPECT_EQ(correction_count, 101);
   EXPECT_THAT(programmer.find_error(now), HasSubstr("another program"));
