@@ -114,6 +114,8 @@ At `-O1` on four shared cores, one run each, with protected tunnels. The silence
 | 16,000 of those | 1.02 | 0.22 |
 | 18,000 of those | Refused: 1.5 s expected | 0.24 |
 
+A rehearsal exports at any moment, also amid repairs and preemptions. A temporary patch rehearsed after every 97th slice of 2,700 explored seeds, and no import failed.
+
 Not built: sending evidence before the import of the tunnels, which would let the last row restart too.
 
 ### One path for the file
