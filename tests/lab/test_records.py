@@ -95,6 +95,22 @@ def test_a_crash_directly_after_a_cut_leaves_no_uptime_and_starts_at_most_5_s_ea
     assert outages[-1]["cause"] == "head_end_down" and outages[-1]["end_unix_us"] > crash_time_us
 
 
+def test_a_pause_is_stored_only_once_its_losses_are_listed(lab):
+    """A crash would keep the provisional start of an earlier write."""
+    list_outages(lab)
+    lab.run("lab", "pause", "r0")
+    since_us = read_time_us()
+    time.sleep(6)
+    until_us = read_time_us()
+    lab.run("lab", "resume", "r0")
+    heartbeat = lab.directory / lab.get_router("r0")["data_dir"] / "outages.heartbeat"
+    wait_until(lambda: heartbeat.stat().st_mtime * 1e6 > since_us + 3_000_000)
+    assert heartbeat.stat().st_mtime * 1e6 > until_us + 390_000
+    restart_router(lab, "r0")
+    [video] = lab.run_json("availability", "r0/video", "--since", since_us, "--until", until_us)["tunnels"]
+    assert video["availability_percent"] == 0
+
+
 def test_an_announced_restart_is_neither_an_outage_nor_unknown(lab):
     cut_duct(lab)
     lab.run("router", "restart", "--all")

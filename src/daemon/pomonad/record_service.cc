@@ -104,7 +104,10 @@ void RecordService::run_due_work() {
     answer_queries(make_ready_future<PassResult>(tl::unexpected(std::move(error))));
   };
   const TimePoint quiet_end = host_.get_router().get_last_failure_time() + kFailureQuietTime;
-  if (const TimePoint time = std::min(quiet_end, recorded_until_ + kMaxHeartbeatAge); now < time) {
+  if (earliest_time_ < due_time_ && now > due_time_ + kFailureQuietTime) {
+    // The loop was stopped. Only its own record of the lost links, which follows, tells since when.
+    postpone(now + kFailureQuietTime);
+  } else if (const TimePoint time = std::min(quiet_end, recorded_until_ + kMaxHeartbeatAge); now < time) {
     postpone(time);
   } else if (!is_pass_running_ && writer_state_.batch_count > 0) {
     postpone(now + kPassRetryInterval);
