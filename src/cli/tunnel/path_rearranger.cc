@@ -99,7 +99,10 @@ bool PathRearranger::move_tunnel(TunnelIndex index, const PathLayout& layout) {
     add_growth(old_layout, layout, -1);
     has_room = make_room(index, layout, old_layout);
     add_growth(old_layout, layout, 1);
-    add_step(index, layout, /*is_release=*/false);
+    // It moves only after the swap, so no swapping tunnel may count on its present paths.
+    if (!allows_swaps_ || old_layout.edges.empty()) {
+      add_step(index, layout, /*is_release=*/false);
+    }
   }
   moving_tunnels_.erase(index);
   for (; !has_room && steps_.size() > step_count; steps_.pop_back()) {

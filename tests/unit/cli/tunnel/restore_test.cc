@@ -140,6 +140,32 @@ TEST_F(BackupRestores, SwapEndsAfterAnotherClientsWrite) {
   EXPECT_EQ(get_tunnel("a/voice").spec.customer, "acme");
 }
 
+// The row of "resized" needs the first swap, and the second swap needs its present link.
+TEST_F(BackupRestores, RefusedRowBetweenTwoSwapsBlocksNeither) {
+  start_network({{"ad"}, {"ad2", 600}, {"ad3"}, {"ad4", 600}});
+  const auto place = [this](const std::string& name, Mbps bandwidth_mbps, const std::string& link) {
+    place_tunnel(name, {.tail_end = "d", .bandwidth_mbps = bandwidth_mbps}, {link});
+  };
+  place("first", 450, "ad");
+  place("resized", 550, "ad");
+  place("second", 600, "ad2");
+  place("third", 600, "ad3");
+  place("fourth", 500, "ad4");
+  export_backup();
+  for (const TunnelRequest& row : rows_) {
+    ASSERT_TRUE(delete_tunnel("a/" + row.name));
+  }
+  place("second", 600, "ad");
+  place("first", 450, "ad2");
+  place("resized", 450, "ad3");
+  place("fourth", 500, "ad3");
+  place("third", 600, "ad4");
+  options_.returns_to_paths = true;
+  restore_backup();
+  EXPECT_TRUE(is_complete_);
+  EXPECT_EQ(swap_count_, 4);
+}
+
 class InterruptedSwaps : public BackupRestores, public testing::WithParamInterface<int> {};
 
 TEST_P(InterruptedSwaps, EndWithBothTunnelsUp) {
