@@ -17,6 +17,7 @@ Each entry records a design decision: the problem, the options with their number
 | [measured-link-delay](measured-link-delay.md) | What if a link is far longer than its `delay_us`? |
 | [send-window](send-window.md) | How do keepalives pass a slow link that is full? |
 | [evidence](evidence.md) | How does a head-end notice a failure that nobody reports? |
+| [liveness-thread](liveness-thread.md) | How do leases and evidence stay on time while the event loop waits for a core? |
 | [damping](damping.md) | How do tunnels avoid links that keep failing, and loads that mislead? |
 
 ## Tunnels and restoration
@@ -44,6 +45,8 @@ Each entry records a design decision: the problem, the options with their number
 | [full-links](full-links.md) | What do the slowest tunnels and requests wait for when links are full, and what is the limit? |
 | [topology-poll](topology-poll.md) | How does a refusal prove cheaply that no link is missing from the database? |
 | [standby-paths](standby-paths.md) | How does a protected tunnel find, keep and switch to its second path? |
+| [protected-setups](protected-setups.md) | How do the rules for requests apply to both paths of a protected tunnel? |
+| [earlier-paths](earlier-paths.md) | How does a down tunnel get back the bandwidth that another path has taken? |
 | [congestion](congestion.md) | Which tunnels leave a congested link? |
 | [predictions](predictions.md) | How does `plan` predict a cut or a drain? |
 | [planning](planning.md) | When is a sale safe although restoration races, and how are all failures predicted in seconds? |
@@ -74,6 +77,7 @@ Each entry records a design decision: the problem, the options with their number
 | [log-states](log-states.md) | Which states do the log's membership and catch-up have, and when is an overwritten copy saved? |
 | [change-records](change-records.md) | Where is it recorded who changed a request? |
 | [outage-records](outage-records.md) | How is every outage recorded, across a crash and off the restoration's path? |
+| [record-clock](record-clock.md) | How do records stay true when the clock steps, or evidence is missing? |
 | [replica-placement](replica-placement.md) | Which routers hold the copies? |
 | [deployment-consent](deployment-consent.md) | When does `config generate` need consent to lose data? |
 | [backup-completeness](backup-completeness.md) | How is a truncated backup detected? |
@@ -86,6 +90,7 @@ Each entry records a design decision: the problem, the options with their number
 | [http-api](http-api.md) | How does the API share a thread with the router, and why does the client not use libcurl? |
 | [dashboard](dashboard.md) | How does the page get live data without the API token? |
 | [forwarding](forwarding.md) | How do packets follow the labels, with none lost in a move and none misdelivered? |
+| [switch-verification](switch-verification.md) | How does a router know that its switch equals its table? |
 | [restart](restart.md) | How does a router change its program without interrupting a tunnel? |
 | [import-ambiguity](import-ambiguity.md) | When does an import stop instead of guessing? |
 | [input-limits](input-limits.md) | How does a reader refuse a large file before it exhausts the memory? |
@@ -96,6 +101,7 @@ Each entry records a design decision: the problem, the options with their number
 | --- | --- |
 | [build-time](build-time.md) | What keeps a rebuild, a clean build and CI short? |
 | [fault-exploration](fault-exploration.md) | How are the promises checked under random faults? |
+| [known-issue-tests](known-issue-tests.md) | How does each open bug keep a test that fails? |
 | [checker-mutations](checker-mutations.md) | Can the checkers fail? |
 | [one-set-of-checks](one-set-of-checks.md) | How do the simulator, the lab and `check` share their checks? |
 | [fuzzing](fuzzing.md) | How does a fuzzer reach the code behind the handshake? |
@@ -111,6 +117,7 @@ Each entry records a design decision: the problem, the options with their number
 | [peers](peers.md) | How does Pomona compare with FRR and BIRD? |
 | [failure-matrix](failure-matrix.md) | How is any failure measured at any moment, and how fast is 0.2.1? |
 | [release-figures](release-figures.md) | Which runs are behind the figures of 0.3.0? |
+| [cost-of-fixes](cost-of-fixes.md) | What do the corrections after 0.3.0 cost in restoration time and CPU time? |
 | [measurement-check](measurement-check.md) | Does the lab flatter a figure? |
 | [promise-check](promise-check.md) | Does an independent client see the promises kept? |
 | [stress-test](stress-test.md) | Do the features of 0.3.0 hold at ten times their size, past their limits, and for 30 minutes? |
