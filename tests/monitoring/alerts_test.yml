@@ -171,6 +171,7 @@ tests:
             exp_annotations: {summary: r1 could not write its outage file}
       - alertname: PomonaOutagesNotRecorded
         eval_time: 20m
+        exp_alerts: []
 
   - name: failed scrapes do not report an earlier repair again
     interval: 1m
