@@ -391,6 +391,12 @@ TEST(KnownSeedRestores, StillMissAStandbyThatRacesWithASecondWrite) {
   EXPECT_NONFATAL_FAILURE(RandomRestoreTrial(19'721'169).run_trial(totals), "b/t0");
 }
 
+TEST(KnownSeedRestores, LetNoHeldTunnelPreemptAfterAnInterruption) {
+  RestoreTotals totals;
+  RandomRestoreTrial(19'708'005).run_trial(totals);
+  EXPECT_EQ(totals.swapped_tunnel_count, 0);
+}
+
 TEST(KnownSeedRestores, ForeseeMovesOffDrains) {
   RestoreTotals totals;
   for (const unsigned seed : {19'707'186U, 19'708'151U}) {
