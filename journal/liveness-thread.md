@@ -35,7 +35,7 @@ A throwaway prototype had compared the options on 152 routers on one core, of wh
 | No lease grace between punctual threads | 29; 214 | 0 | 51; 14% | 2.1; 1.8 s |
 | The loop is raised while a tunnel's evidence is 1.8 to 2 s old | 44; 32; 61 | 0 | 23; 17; 19% | 1.6 to 2.1 s |
 | **Instead, until it has run after its next expiry** | 0; 4 refused writes with 100 ms and nice −15 | 0 | 14; 32% | 2.2; 1.6 s |
-| The code at the end of the session | 0 | 0 | 33% | Not noted |
+| The final code | 0 | 0 | 33% | Not noted |
 | The same without `CAP_SYS_NICE` | 67 | None among those listed | 53% | Not noted |
 
 The other violations were `down` events up to 0.1 s late. No run lost an adjacency without a fault. The threads waited 0.1 to 0.4 ms for the core on average. The optimized 0.3.0 had 2 violations and 79% in its one run, so this load is near the threshold. A second run of 0.3.0 at `-O1` had 1,333 and 63%. The final code was idle again 18 to 20 s after the loss.
@@ -53,7 +53,7 @@ They recover only a part. Two conduit cuts and a silent one on 152 routers and 3
 | After them | 30 / 39 | 22 / 29 | 777 / 812 | 47 s |
 | After them, under `perf` | 33 / 42 | 31 / 43 | Not noted | Not noted |
 
-In the first 35 ms after a cut, the threads have 4% of the samples and the loop's evidence code about 3%. The rest of the difference is unexplained: bisect the session's commits next.
+In the first 35 ms after a cut, the threads have 4% of the samples and the loop's evidence code about 3%. The rest of the difference is unexplained: bisect the commits since 0.3.0 next.
 The last convergence is a multiple of the pacing tick, and 0.3.0 also shows 1.07 s in some runs.
 
 ## What failed
