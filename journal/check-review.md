@@ -105,3 +105,26 @@ These stay, because the earlier check was wrong or the new one is as strict:
 
 These remain weaker or incomplete: the passes that a timer starts, which do not count as pending work at first;
 the five scenarios that allow `link_delay_exceeded` of any size; repeated labels after a lost disk, whose tag the simulator does not model; and the property that a plan restores the most tunnels.
+
+### Changed checks since 0.3.0
+
+A model that wrote none of them read each hunk that removes a line from a test or a checker since `7e74a84c`, and compared the names of all tests. Three rules were wider than their cause, and were narrowed.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| A standby may give way to a down tunnel | **Was wider** | Any down tunnel excused it on any full link. It now needs a link that the down tunnel has used |
+| The client accepts a tunnel's unknown time | **Was wider** | It could replace the outage of a reported `down` event. It now does so only around a kill of the head-end |
+| The client accepts an unknown period across two faults | **Was wider** | One such period could cover a whole run. It must now start at most 5 s before the first fault |
+| `check --all-up` excuses a standby that a drain blocks | Wider, as intended | Its own search must find a pair with bandwidth, and none without the drain. Both sides are tested |
+| No cause for a standby's loss under `hold_down_standby`; the alarm `switch_unverified` after a start | As strict | Each covers only a new request or alarm, for a bounded time |
+| `test_restore_swaps_working_tunnels_only_with_consent` | Stricter | The old assertions remain under `--return-to-paths` |
+| `FramesBufferedDuringAPauseDoNotRenewTheLease` | As strict for the lease | Its last wait grew from 260 to 410 ms. By 0.3.0's code, a broken hop waits about 403 ms, so it passed only if the lease ended early |
+| `RequestThatTimesOutOnLateRoutersLeavesItsVictimUp`, `NamesTheOwnerThatDoesNotReply` | As strict | Faster routers had removed the trigger. 18 links and dropped replies restore it, and the assertions are unchanged |
+| `StallNoticeExtendsALeaseByThreeSeconds` | As strict | The rule now holds only for links without the liveness thread, which has its own tests |
+| `AreNotRepeatedOnASlowDetour`, `NoMoveExpiresUntried`, `SustainedOverloadPostpones…`, `QueueAfterLostDatagrams…`, and three tests of outages | As strict, or stricter | Each had pinned its bug, and now pins the correct result. No test moves a tunnel across a setup timeout any more |
+| The tests of a single replica's replacement | As strict | They write before the change, since writes during it get 503. A new test covers that time |
+| The expected failures of dry runs and restores | As strict | Their seeds pass after fixes. Each remainder has a new seed that fails, and is a known issue |
+| The forwarder's tests, the service manager's descriptors, `DependentMoves`, the order of partial lists, the batching delay | As strict | Exact results of the new behavior |
+
+A second model read the first one's own changes, and accepted them: the return guard without unstable links, the deadline after an ended pause, the audit's concurrency, and the limit of 255 hops.
+The guard reuses the routers' `FlapDamper`, so it cannot find a bug in that class.

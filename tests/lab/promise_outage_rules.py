@@ -15,6 +15,7 @@ MAX_HEAD_END_LEAD_S = 5  # The most by which an outage may start before its head
 MAX_SILENT_LEAD_S = 0.6  # A silent loss is dated at the link's last keepalive that was echoed.
 USUAL_SLICE_S = 0.015  # A figure counts the outages that end earlier before their event.
 MAX_ROUNDING_S = 0.001
+DOWN_EVENT = "its down event"
 
 
 class Segment(NamedTuple):
@@ -96,7 +97,7 @@ class OutageRules:
             exists_around = 0 < index < len(segments) - 1 and "deleted" not in (
                 segments[index - 1].state, segments[index + 1].state)
             if segment.state == "down":
-                yield segment.start - self.record.max_slice_s, segment.start, segment.end, "its down event"
+                yield segment.start - self.record.max_slice_s, segment.start, segment.end, DOWN_EVENT
             elif segment.state == "dead" and exists_around:
                 delay_s = 0 if self.record.are_faults_armed else self.record.max_fault_delay_s
                 end = min(kill.end.latest for kill in self.list_kills(router)
@@ -131,6 +132,13 @@ class OutageRules:
         return [(kill.start.earliest - MAX_HEAD_END_LEAD_S, math.inf) for kill in self.list_kills(router)
                 if not is_saved and last_state.time < kill.end.earliest]
 
+    def list_unknown_tunnel_time(self, router, name, origin):
+        """A head-end knows the time for which it has reported a tunnel down, unless a crash lost it."""
+        lead_s = MAX_HEAD_END_LEAD_S + self.record.max_fault_delay_s
+        return [(start, end) for start, end in self.unknown_tunnel_intervals.get((router, name), ())
+                if origin != DOWN_EVENT or any(kill.start.earliest - lead_s <= start <= kill.end.latest
+                                               for kill in self.list_kills(router))]
+
     def check_completeness(self):
         """No outage is missing or too short, unless its time is declared unknown."""
         for router, name in self.record.tunnel_states:
@@ -138,16 +146,16 @@ class OutageRules:
                 continue
             stored = list(map(get_interval, self.outages.get((router, name), ())))
             unknown = self.unknown_intervals[router] + self.list_unrecorded_service(router, name)
-            unknown += self.unknown_tunnel_intervals.get((router, name), ())
             segments = self.list_segments(router, name)
             for earliest, start, end, origin in self.list_certain_downtime(router, segments):
                 usual_end, end = (max(earliest, min(end, self.record.last_change) - slice_s)
                                   for slice_s in (USUAL_SLICE_S, self.record.max_slice_s))
+                unknown_of_tunnel = self.list_unknown_tunnel_time(router, name, origin)
                 if find_uncovered_time(start, end, stored) is None:
                     self.figures["downtimes_with_an_outage"] += 1
                     self.figures["downtimes_with_a_long_last_slice"] += (
                         find_uncovered_time(start, usual_end, stored) is not None)
-                elif (time := find_uncovered_time(start, end, stored + unknown)) is None:
+                elif (time := find_uncovered_time(start, end, stored + unknown + unknown_of_tunnel)) is None:
                     self.figures["downtimes_declared_unknown"] += 1
                 else:
                     yield (f"{router}/{name} has no outage at {time:.3f}, within {start:.3f} to {end:.3f} "
@@ -194,10 +202,11 @@ class OutageRules:
                         if start > disk_loss and not self.has_run_without_record(router, start, end))
 
     def has_run_without_record(self, router, start, end):
-        """Whether `router` started or resumed in that time, and was stopped again."""
+        """Whether `router` stopped at `start`, started or resumed, and was stopped again before `end`."""
         earliest = start - self.record.max_fault_delay_s
-        return sum(earliest <= outage.start.latest and outage.start.earliest <= end
-                   for outage in self.timeline.router_outages[router]) > 1
+        stop_times = [outage.start.earliest for outage in self.timeline.router_outages[router]
+                      if earliest <= outage.start.latest and outage.start.earliest <= end]
+        return len(stop_times) > 1 and min(stop_times) - start <= MAX_HEAD_END_LEAD_S
 
     def check_availability(self):
         """A report's downtime is the sum of the listed outages."""

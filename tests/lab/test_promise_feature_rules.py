@@ -103,6 +103,19 @@ def add_recorded_refusal(record):
 
 
 # The promise, a part of the violation's message, and the function that injects the error.
+def declare_reported_downtime_unknown(record):
+    record.tunnel_states["a", "probe-1"].insert(1, TunnelState(20.1, "down", (), (), "link_failure"))
+    get_reply(record, "/v1/outages")["unknown_tunnel_periods"] = [get_outages(record).pop()]
+
+
+def add_unknown_period_before_two_kills(record):
+    for time in (40, 44):
+        record.faults += [Fault({"type": "kill_router", "router": "a"}, time, time),
+                          Fault({"type": "start_router", "router": "a"}, time + 1, time + 1)]
+    get_reply(record, "/v1/outages")["unknown_periods"].append(
+        {"start_unix_us": 30_000_000, "end_unix_us": 45_000_000})
+
+
 INJECTED_ERRORS = {
     "shared_srlg": ("standby", "share", lambda record: [
         link["srlgs"].append("conduit") for link in record.topology["links"] if link["b"] == "b"]),
@@ -144,6 +157,8 @@ INJECTED_ERRORS = {
     "missing_head_end_outage": ("outages", "head-end's kill", add_head_end_kill),
     "needless_unknown_period": ("outages", "kept its disk", lambda record: get_reply(record, "/v1/outages")[
         "unknown_periods"].append({"start_unix_us": 15_000_000, "end_unix_us": 16_000_000})),
+    "reported_downtime_as_unknown": ("outages", "of its down event", declare_reported_downtime_unknown),
+    "unknown_period_long_before_two_kills": ("outages", "kept its disk", add_unknown_period_before_two_kills),
     "wrong_downtime": ("outages", "but reports", lambda record: get_reply(
         record, AVAILABILITY_PATH)["tunnels"][0].update(downtime_us=0)),
 }
