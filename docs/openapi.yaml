@@ -561,6 +561,7 @@ paths:
               properties:
                 boot_id: {$ref: "#/components/schemas/Hex"}
                 error: {type: string, maxLength: 1024, description: Empty or absent after a verification.}
+                links: {type: array, items: {type: string}, description: "The links with a working port. A tunnel that arrives on another is an error."}
       responses:
         "204": {description: The status shows the report.}
         "409": {$ref: "#/components/responses/Error"}

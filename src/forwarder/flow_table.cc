@@ -160,6 +160,17 @@ std::vector<FlowChange> FlowTable::take_changes(const PortNumbers& ports, bool i
   return changes;
 }
 
+std::optional<std::string> FlowTable::find_link(const std::string& name) const {
+  for (const auto& [link, port] : options_.ports_by_link) {
+    if (port == name) {
+      return link;
+    }
+  }
+  return is_valid_name(name) && name != options_.host_port && !options_.ports_by_link.contains(name)
+             ? std::optional(name)
+             : std::nullopt;
+}
+
 bool FlowTable::needs_port(const std::string& name) const {
   const auto uses_port = [&](const auto& element) { return get_port_name(element.second) == name; };
   return (name == options_.host_port && !tunnels_by_prefix_.empty()) ||

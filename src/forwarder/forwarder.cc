@@ -6,6 +6,7 @@ namespace pomona {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(500);
+constexpr std::size_t kMaxReportedLinkCount = 4000;  // The API limits the number of values in a body.
 constexpr Duration kRouterReconnectDelay = std::chrono::milliseconds(5);
 
 TimePoint read_steady_clock() {
@@ -172,6 +173,10 @@ void Forwarder::set_switch_error(std::string error) {
       (error.empty() || error != switch_error_ || next_error_report_time_ <= now)) {
     next_error_report_time_ = now + kSwitchVerificationInterval;
     unsent_report_ = {version->boot_id, error};
+    if (std::vector<std::string> links = programmer_.list_working_links(now);
+        links.size() <= kMaxReportedLinkCount) {
+      unsent_report_->links = std::move(links);
+    }
     send_report();
   }
   switch_error_ = std::move(error);

@@ -218,6 +218,18 @@ tl::expected<void, std::string> SwitchProgrammer::handle_full_table(std::size_t 
   return {};
 }
 
+std::vector<std::string> SwitchProgrammer::list_working_links(TimePoint now) const {
+  std::vector<std::string> links;
+  for (const auto& [name, number] : ports_) {
+    const auto down_time = port_down_times_.find(number);
+    if (std::optional<std::string> link = table_.find_link(name);
+        link && (down_time == port_down_times_.end() || now < down_time->second + kPortDownTimeout)) {
+      links.push_back(std::move(*link));
+    }
+  }
+  return links;
+}
+
 std::string SwitchProgrammer::find_error(TimePoint now) {
   if (state_ == State::kDisconnected || state_ == State::kListing) {
     return {};

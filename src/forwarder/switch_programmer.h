@@ -32,6 +32,8 @@ class SwitchProgrammer {
   [[nodiscard]] bool take_verification() { return std::exchange(has_verification_, false); }
   // The number of flows in which other programs have made the switch differ since the last call.
   [[nodiscard]] std::size_t take_foreign_change_count() { return std::exchange(foreign_change_count_, 0); }
+  // Returns the links whose ports exist, and have not stayed down.
+  [[nodiscard]] std::vector<std::string> list_working_links(TimePoint now) const;
   // Says why the switch cannot be made equal to the table, or is empty.
   [[nodiscard]] std::string find_error(TimePoint now);
 

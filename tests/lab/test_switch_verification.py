@@ -199,6 +199,16 @@ def test_a_foreign_flow_that_no_strict_deletion_matches_is_removed(lab):
 
 
 @needs_switch
+def test_a_missing_port_on_which_a_tunnel_arrives_is_reported(lab):
+    for router, port in (("r1", "link0"), ("r2", "link1"), ("r3", "link2")):
+        run_in_switch(lab, router, "ovs-vsctl", "del-port", port)
+    removal_time = lab.fetch("r3", "status")["switch_verified_unix_us"]
+    wait_until(lambda: "r0_r1" in get_switch_error(lab, "r1") and "r1_r2" in get_switch_error(lab, "r2"))
+    wait_until(lambda: lab.fetch("r3", "status")["switch_verified_unix_us"] > removal_time)
+    assert not get_switch_error(lab, "r3")
+
+
+@needs_switch
 def test_a_burst_of_foreign_flows_that_pauses_the_monitor_is_removed(lab):
     path = lab.directory / "flows"
     path.write_text("".join(f"table=3,metadata={index},actions=drop\n" for index in range(20_000)))

@@ -89,6 +89,13 @@ Reply ForwardingTable::handle_report(ReportSwitch report) {
                       fmt::format("{} has not published a table of boot {}; read it again", settings_.name,
                                   format_hex(report.boot_id)));
   }
+  for (const LinkSettings& link : settings_.links) {
+    if (report.error.empty() && report.links && hops_.get_incoming_mbps(make_link_id(link.name)) > 0 &&
+        std::ranges::count(*report.links, link.name) == 0) {
+      report.error =
+          fmt::format("the switch has no working port for the link {}, so its traffic is dropped", link.name);
+    }
+  }
   switch_monitor_.handle_report(std::move(report.error));
   return Done{};
 }

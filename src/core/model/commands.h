@@ -122,6 +122,8 @@ struct AcknowledgeForwarding {
 struct ReportSwitch {
   std::uint64_t boot_id = 0;
   std::string error;  // Empty if they are equal.
+  // Those with a working port, if the forwarder tells. No entry names the link on which its packets arrive.
+  std::optional<std::vector<std::string>> links;
 };
 
 // The router no longer expects reports of a forwarder.

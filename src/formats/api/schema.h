@@ -372,6 +372,7 @@ void visit_fields(auto& fields, Is<AcknowledgeForwarding> auto& acknowledgment) 
 void visit_fields(auto& fields, Is<ReportSwitch> auto& report) {
   fields.add("boot_id", Hex{report.boot_id});
   fields.add_optional("error", report.error);
+  fields.add_if_set("links", report.links);
   fields.refuse_unknown_fields();
 }
 
