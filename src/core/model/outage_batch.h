@@ -22,6 +22,7 @@ struct TunnelPeriodUpdate {
   std::string name;
   std::string customer;
   UnixTime time;
+  UnixTime uncorrected_time;  // As the clock showed it then, and so comparable with the change records.
 };
 
 // Replaces the earlier updates of the same `number`.

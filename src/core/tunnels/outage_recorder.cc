@@ -240,6 +240,7 @@ OutageBatch OutageRecorder::take_batch(const OutageSources& sources) {
   }
   for (; pass_period_count_ > 0 && batch.periods.size() < kMaxUpdatesPerBatch; --pass_period_count_) {
     TunnelPeriodUpdate& period = batch.periods.emplace_back(std::move(periods_.front().update));
+    period.uncorrected_time = period.time;
     period.time = correct_wall_time(period.time, periods_.front().time);
     periods_.pop_front();
   }

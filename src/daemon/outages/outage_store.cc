@@ -52,6 +52,7 @@ constexpr const char* kAddedOutageSchema = R"(
     name BLOB, start INTEGER, router INTEGER, end INTEGER, PRIMARY KEY (name, start, router)) WITHOUT ROWID;
   CREATE INDEX IF NOT EXISTS unverified_periods_by_end ON unverified_periods (end);
   CREATE TABLE IF NOT EXISTS neighbors (name BLOB PRIMARY KEY, start INTEGER, end INTEGER) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS last_change (id INTEGER PRIMARY KEY, name BLOB, uncorrected_time INTEGER);
   CREATE TABLE IF NOT EXISTS clock (
     transaction_count INTEGER, id INTEGER, wall_offset INTEGER, lead INTEGER, reversible_lead INTEGER,
     gap_start INTEGER, gap_end INTEGER, is_gap_skipped INTEGER);
@@ -222,6 +223,9 @@ void OutageStore::write_period(const TunnelPeriodUpdate& period) {
   using Kind = TunnelPeriodUpdate::Kind;
   const auto inherited = session_->inherited_periods.extract(period.name);
   const bool is_loaded = period.kind == Kind::kLoaded;
+  if (!is_loaded) {
+    write_last_change(period.name, period.uncorrected_time);
+  }
   if (is_loaded && inherited && inherited.mapped().customer == period.customer) {
     return;
   }

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <tl/expected.hpp>
 
 #include "core/model/outage_batch.h"
@@ -83,6 +84,9 @@ class OutageStore {
   void start_session(const OutageSession& session, Instant now);
   // Returns the latest time that the file has or will get from before the machine's start.
   UnixTime find_last_record_time(const OutageSession& session);
+  // Returns those of `periods` that follow the last one which the file has.
+  std::span<const TunnelPeriodUpdate> skip_stored_periods(std::span<const TunnelPeriodUpdate> periods);
+  void write_last_change(const std::string& name, UnixTime uncorrected_time);
   // `lead` is the clock's at the time of the change.
   void replay_saved_period(Duration lead, const TunnelPeriodUpdate& period);
   void add_unknown_period(UnixTime start, UnixTime end);

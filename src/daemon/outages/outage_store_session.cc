@@ -119,7 +119,7 @@ void OutageStore::start_session(const OutageSession& session, Instant now) {
   session_->start = start;
   session_->loaded_since = recorded_until;
   session_->down_since = down_since;
-  std::ranges::for_each(session.saved_periods,
+  std::ranges::for_each(skip_stored_periods(session.saved_periods),
                         std::bind_front(&OutageStore::replay_saved_period, this, previous_lead));
 
   SqliteStatement periods =
@@ -132,6 +132,29 @@ void OutageStore::start_session(const OutageSession& session, Instant now) {
   for (outages.bind_parameters({kOpenEnd}); outages.read_next_row();) {
     session_->inherited_outages[std::string(outages.get_bytes(0))] = outages.get_integer(1);
   }
+}
+
+// A step of the clock moves the file's times and not those of the change records, so their order decides.
+std::span<const TunnelPeriodUpdate> OutageStore::skip_stored_periods(
+    std::span<const TunnelPeriodUpdate> periods) {
+  SqliteStatement last = connection_->prepare_statement("SELECT name, uncorrected_time FROM last_change");
+  if (!last.read_next_row()) {
+    return periods;
+  }
+  std::size_t stored_count = 0;
+  Duration least_delay = kMaxCommitDelay;
+  for (std::size_t index = 0; index < periods.size(); ++index) {
+    const Duration delay = from_unix_us(last.get_integer(1)) - periods[index].time;
+    if (periods[index].name == last.get_bytes(0) && delay >= Duration{} && delay <= least_delay) {
+      least_delay = delay;
+      stored_count = index + 1;
+    }
+  }
+  return periods.subspan(stored_count);
+}
+
+void OutageStore::write_last_change(const std::string& name, UnixTime uncorrected_time) {
+  run_sql("INSERT OR REPLACE INTO last_change VALUES (0, ?, ?)", {name, to_unix_us(uncorrected_time)});
 }
 
 // The change records survive a crash and the loss of the disk, so they supply the periods that the file
@@ -167,6 +190,7 @@ void OutageStore::replay_saved_period(Duration lead, const TunnelPeriodUpdate& p
     write_unverified_period({.name = period.name, .start = session_->down_since, .end = time});
   }
   session_->replayed_names.insert(period.name);
+  write_last_change(period.name, period.time);
 }
 
 void OutageStore::add_unknown_period(UnixTime start, UnixTime end) {

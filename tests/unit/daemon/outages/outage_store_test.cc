@@ -235,7 +235,7 @@ TEST_F(OutageStoreTest, FileWithoutTheAddedTablesOpensWhole) {
   store.reset();
   SqliteConnection(get_path(kOutageFileName))
       .execute_script(
-          "DROP TABLE clock; DROP TABLE neighbors; DROP TABLE unverified_periods; "
+          "DROP TABLE clock; DROP TABLE neighbors; DROP TABLE last_change; DROP TABLE unverified_periods; "
           "ALTER TABLE outages DROP COLUMN routers");
   advance_time(60s);
   restart_with_tunnel();
@@ -378,6 +378,20 @@ TEST_F(OutageStoreTest, ChangeRecordsSupplyThePeriodsThatACrashHasLost) {
   EXPECT_TRUE(rows.at(0).is_deleted);
   EXPECT_EQ(std::tuple(rows.at(1).service_time, rows.at(1).downtime, rows.at(1).is_deleted),
             std::tuple(7s, 7s, false));
+}
+
+TEST_F(OutageStoreTest, ChangesFromBeforeAStepOfTheClockAreNotReplayed) {
+  for (const Kind kind : {Kind::kStarted, Kind::kEnded}) {
+    saved_periods.push_back({kind, "u", "", now.wall - 3ms});
+    write_pass({.periods = {{kind, "u", "", now.wall, now.wall}}});
+    advance_time(8s);
+  }
+  now.wall -= 15s;
+  advance_time(18s);
+  write_pass({});
+  restart_with_tunnel();
+
+  EXPECT_EQ(read_rows({.name = "u"}).at(0).service_time, 8s);
 }
 
 TEST_F(OutageStoreTest, ChangeRecordsDateTheTunnelsOfALostFile) {
