@@ -31,6 +31,8 @@ void ForwardingTable::start_publishing() {
     update_entry(label_entries_, label, make_label_entry(label));
   }
   for (const auto& [id, tunnel] : tunnels_.get_all()) {
+    // A gap that is advertised later may have begun before a restart.
+    record_route(id, {context_.now.monotonic, std::min(tunnel->path_changed, context_.now.wall)});
     update_tunnel_entry(id);
   }
   tunnels_.start_recording_changes();
@@ -226,15 +228,15 @@ bool ForwardingTable::update_tunnel_entry(TunnelId id) {
                          std::tie(entry->out_link, entry->out_label) !=
                              std::tie(old_entry->second.out_link, old_entry->second.out_label);
   update_entry(tunnel_entries_, id, std::move(entry));
-  record_route(id);
+  record_route(id, context_.now);
   return has_moved;
 }
 
-void ForwardingTable::record_route(TunnelId id) {
+void ForwardingTable::record_route(TunnelId id, Instant time) {
   if (const Tunnel* tunnel = tunnels_.find(id); tunnel != nullptr && tunnel->is_up()) {
-    unverified_time_.record_route(id, tunnel->name, tunnel->active->route, context_.now);
+    unverified_time_.record_route(id, tunnel->name, tunnel->active->route, time);
   } else {
-    unverified_time_.record_route(id, {}, {}, context_.now);
+    unverified_time_.record_route(id, {}, {}, time);
   }
 }
 

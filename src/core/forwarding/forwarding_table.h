@@ -61,7 +61,7 @@ class ForwardingTable {
   bool update_label_entry(Label label);
   // Returns whether the tunnel's packets have moved from one path to another.
   bool update_tunnel_entry(TunnelId id);
-  void record_route(TunnelId id);
+  void record_route(TunnelId id, Instant time);
   [[nodiscard]] TimePoint get_release_time() const;
   [[nodiscard]] std::optional<ForwardingEntry> make_label_entry(Label label) const;
   [[nodiscard]] std::optional<ForwardingEntry> make_tunnel_entry(TunnelId id) const;

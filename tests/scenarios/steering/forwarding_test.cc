@@ -365,6 +365,22 @@ TEST_F(Forwarding, TimeOnAnUnverifiedSwitchIsRecordedAlsoForAPathThatWasLeft) {
   EXPECT_EQ(std::chrono::round<std::chrono::seconds>(get_length("ending")), 20s);
 }
 
+TEST_F(Forwarding, TimeOnAnUnverifiedSwitchIncludesThatBeforeARestartOfTheHeadEnd) {
+  allow_violations("switch_unverified");
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/video", video);
+  report_switch("b");
+  const StatusView status = get_status("a");
+  run_for(8s);
+  EXPECT_EQ(get_outcome(run_command("a", RestartRouter{})), "ok");
+  run_for(14s);
+  ASSERT_NE(get_status("a").boot_id, status.boot_id);
+  report_switch("b");
+  run_for(3s);
+  collect_periods();
+  EXPECT_GE(get_length("video"), 22s);
+}
+
 TEST_F(Forwarding, MoveJustAfterACrashWaitsForTheForwarder) {
   allow_violations("switch_unverified");
   start_network(make_diamond());
