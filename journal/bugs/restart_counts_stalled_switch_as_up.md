@@ -1,5 +1,5 @@
 # restart_counts_stalled_switch_as_up
-Status: fixed for a tunnel's present path
+Status: open for a path that the tunnel has left; fixed for its present path
 - **Found by:** a tester (a model), on `602c7d30`.
 - **Trigger:** a head-end restarts gracefully while a switch on its tunnel's path is stalled, and before that switch's router has noticed.
 - **Symptom:** the stall's time before the restart counts as up: 8 of 22 s.
