@@ -56,6 +56,11 @@ They recover only a part. Two conduit cuts and a silent one on 152 routers and 3
 In the first 35 ms after a cut, the threads have 4% of the samples and the loop's evidence code about 3%. The rest of the difference is unexplained: bisect the commits since 0.3.0 next.
 The last convergence is a multiple of the pacing tick, and 0.3.0 also shows 1.07 s in some runs.
 
+**600 routers on 4 cores still fail.** One run at `-O1`, with the lab on the same cores, lost the 80 most central routers in a burst and had 17,449 violations. The lab applied the faults late, which makes the run invalid.
+The initial 40,000 tunnels had no violation. After the loss, only 3 adjacencies ended without a fault, and the cores were no longer saturated 120 s later.
+But 0.1% of the bandwidth was back in 2 s, the event stream showed tunnels up 2,122 ms after their link's failure, one listed tunnel read `unconfirmed` without a cause, and the audit ran before the network had converged.
+Many disks also completed no write for 5 s. The cause is untraced: the raised threads, which took 0.9 to 1.7 of the 4 cores, may starve the writers.
+
 ## What failed
 
 - **The first version never left the overload.** It noticed a head-end's evidence only at its limit, took each look for a return of expired evidence, and woke the loop: 16 wake-ups a second for each thread and each loop, instead of 5. The threads grew to 0.55 of the core.
