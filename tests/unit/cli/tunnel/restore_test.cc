@@ -166,6 +166,20 @@ TEST_F(BackupRestores, RefusedRowBetweenTwoSwapsBlocksNeither) {
   EXPECT_EQ(swap_count_, 4);
 }
 
+// An expected failure: see journal/bugs/return_to_paths_cannot_swap_tunnel_with_refused_row.md.
+TEST_F(BackupRestores, StillCannotSwapATunnelWhoseIncreaseIsRefused) {
+  start_network({{"ad"}, {"ad2", 600}});
+  place_tunnel("resized", {.tail_end = "d", .bandwidth_mbps = 900}, {"ad"});
+  place_tunnel("other", large_spec_, {"ad2"});
+  export_backup();
+  ASSERT_TRUE(delete_tunnel("a/other"));
+  place_tunnel("resized", {.tail_end = "d", .bandwidth_mbps = 500}, {"ad2"});
+  place_tunnel("other", large_spec_, {"ad"});
+  options_.returns_to_paths = true;
+  restore_backup();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete_), "is_complete_");
+}
+
 class InterruptedSwaps : public BackupRestores, public testing::WithParamInterface<int> {};
 
 TEST_P(InterruptedSwaps, EndWithBothTunnelsUp) {
