@@ -19,4 +19,4 @@ The README's list must equal the files in `journal/bugs` that have `Status: open
 
 ## What remains
 
-The stage takes about 2 minutes. About twenty open bugs have no script, and their files name their test or say that there is none. The extended scripts that have lost their seed have not been seen to fail since, and neither has the upgrade from 0.1.0 been repeated.
+The stage takes about 2 minutes. About 25 open bugs have no script, and their files name their test or say that there is none. The extended scripts that have lost their seed have not been seen to fail since, and neither has the upgrade from 0.1.0 been repeated.
