@@ -64,12 +64,12 @@ TimePoint CatchUp::get_next_deadline() const {
 }
 
 // The state of a single replica may be that of a former one. If the configuration names only one replica,
-// then two empty copies prove nothing, so a start without a state waits for the records however long that
-// takes.
+// then two empty copies prove nothing, and neither does the replica's state, which may be outdated. So a
+// start without a state on the own disk waits for the records however long that takes.
 bool CatchUp::is_waiting_for_topology() const {
   const LogHeader& header = own_copy_.get_header();
-  const bool needs_every_record =
-      mode_ == Mode::kStart && get_sessions().size() == 1 && !header.has_state() && !is_alone_with_replica();
+  const bool needs_every_record = mode_ == Mode::kStart && get_sessions().size() == 1 &&
+                                  !own_copy_.get_stored_header().has_state() && !is_alone_with_replica();
   return !is_ready() && !is_topology_loaded_ && (is_connecting() || needs_every_record) &&
          header.replicas.size() <= 1 &&
          (!own_copy_.get_stored_header().has_state() || header.replica_set_epoch != 0);

@@ -144,5 +144,27 @@ TEST_F(TwoRouters, NeedNoLinkForTheirFirstStart) {
   EXPECT_TRUE(get_status("a").is_ready);
 }
 
+TEST_F(SingleReplica, StartAdoptsNoOutdatedCopyOfAFormerReplicaBeforeItHasEveryRecord) {
+  set_replicas({"b"});
+  apply_action(KillRouterAction{"b"});
+  set_replicas({"c"});
+  add_tunnel("a/video", video_spec);
+  set_replicas({"b"});
+  for (const char* router : {"a", "c", "d", "e"}) {
+    apply_action(KillRouterAction{router});
+  }
+  for (const char* router : {"b", "d", "e"}) {
+    apply_action(StartRouterAction{router});
+  }
+  apply_action(StartRouterAction{"a", DiskChoice::kEmpty});
+  run_for(30s);
+  EXPECT_THAT(get_status("a").not_ready_reason,
+              testing::HasSubstr("a former replica may have the only copy"));
+  apply_action(StartRouterAction{"c"});
+  run_for(4s);
+  set_replicas({"c"});
+  EXPECT_TRUE(find_tunnel("a/video"));
+}
+
 }  // namespace
 }  // namespace pomona
