@@ -261,7 +261,7 @@ bool PathRecovery::leave_claimed_link(Tunnel& tunnel, LspRole role) {
     start_move(tunnel, ted_.make_route(path->edges), is_standby);
     schedule_reoptimization(tunnel, claim->expiry);
   } else if (tunnel.saved->spec.priority >= claim->release_priority &&
-             (is_standby || (lifecycle_.can_switch(tunnel) && ted_.count_drained(other->edges) == 0))) {
+             (is_standby || (lifecycle_.can_switch(tunnel) && !is_standby_degraded(tunnel)))) {
     if (!is_standby) {
       lifecycle_.switch_to_standby(tunnel, "to leave the bandwidth of a tunnel that is down");
     }
@@ -272,6 +272,17 @@ bool PathRecovery::leave_claimed_link(Tunnel& tunnel, LspRole role) {
   }
   claim->release_mbps -= std::min(claim->release_mbps, tunnel.saved->spec.bandwidth_mbps);
   return true;
+}
+
+bool PathRecovery::is_standby_degraded(const Tunnel& tunnel) const {
+  const EdgeList& edges = tunnel.find_lsp(LspRole::kStandby)->edges;
+  TunnelQuery query(*this, tunnel, *tunnel.saved);
+  query.level = AdmissionLevel::kUnreservedOnly;
+  query.leaves_congested_links = true;
+  const EdgeFilter filter(ted_.get_bandwidth(), query);
+  return ted_.count_drained(edges) > 0 || std::ranges::any_of(edges, [&](EdgeIndex edge) {
+           return ted_.get_graph().get_edge(edge).is_unstable || filter.assess_edge(edge).is_congested;
+         });
 }
 
 void PathRecovery::start_move(Tunnel& tunnel, Route route, bool moves_standby) {

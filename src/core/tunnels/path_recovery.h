@@ -54,6 +54,8 @@ class PathRecovery : HeadEndPart {
   void claim_full_edges(const Tunnel& tunnel, const Target& target, LinkClaim claim, bool needs_release);
   // Returns whether the LSP of `role` leaves a link on which a claim needs a release.
   [[nodiscard]] bool leave_claimed_link(Tunnel& tunnel, LspRole role);
+  // Whether the standby path, which must exist, has a drained, unstable or congested element.
+  [[nodiscard]] bool is_standby_degraded(const Tunnel& tunnel) const;
   void start_move(Tunnel& tunnel, Route route, bool moves_standby);
   void schedule_reoptimization(Tunnel& tunnel, TimePoint time);
 

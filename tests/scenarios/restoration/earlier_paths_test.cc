@@ -191,6 +191,40 @@ TEST_F(ClaimedLink, IsNotLeftForAnUnstableLink) {
   EXPECT_THAT(get_path("a/voice"), ElementsAre("azspare"));
 }
 
+TEST_F(ClaimedLink, IsNotLeftForAStandbyOnAnUnstableLink) {
+  start_with_down_tunnel({{"az1", 500, 10}, {"az2", 500, 15}});
+  add_tunnel("a/voice", {.tail_end = "z", .bandwidth_mbps = 500, .protection = Protection::kStandby});
+  cut_link("az1");
+  run_for(2s);
+  for (int count = 0; count < 2; ++count) {
+    cut_link("az2");
+    run_for(500ms);
+    repair_link("az2");
+    run_for(1s);
+  }
+  run_for(5s);
+  ASSERT_THAT(get_path("a/voice"), ElementsAre("azspare"));
+  repair_link("ya");
+  wait_for_convergence();
+  EXPECT_THAT(get_path("a/voice"), ElementsAre("azspare"));
+}
+
+TEST_F(ClaimedLink, IsNotLeftForAStandbyOnACongestedLink) {
+  start_with_down_tunnel({{"az1", 500, 10}, {"az2", 500, 15}});
+  add_tunnel("a/voice", {.tail_end = "z", .bandwidth_mbps = 500, .protection = Protection::kStandby});
+  cut_link("az1");
+  run_for(2s);
+  cut_link("az2");
+  set_load("az2", 500);
+  run_for(5s);
+  repair_link("az2");
+  run_for(5s);
+  ASSERT_THAT(get_path("a/voice"), ElementsAre("azspare"));
+  repair_link("ya");
+  run_for(5s);
+  EXPECT_THAT(get_path("a/voice"), ElementsAre("azspare"));
+}
+
 TEST_F(EarlierPath, OfADownTunnelOutlivesACrash) {
   start_network({{"ab", 1000, 10}, {"ab2", 1000, 20}, {"ab3", 10, 30}});
   // A search by size would put the two largest tunnels on the first link, and leave one down.
