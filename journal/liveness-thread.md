@@ -60,6 +60,7 @@ The last convergence is a multiple of the pacing tick, and 0.3.0 also shows 1.07
 The initial 40,000 tunnels had no violation. After the loss, only 3 adjacencies ended without a fault, and the cores were no longer saturated 120 s later.
 But 0.1% of the bandwidth was back in 2 s, the event stream showed tunnels up 2,122 ms after their link's failure, one listed tunnel read `unconfirmed` without a cause, and the audit ran before the network had converged.
 Many disks also completed no write for 5 s. The cause is untraced: the raised threads, which took 0.9 to 1.7 of the 4 cores, may starve the writers.
+0.3.0, in one such run, had not issued all events 150 s after the loss, when the run was stopped without a report.
 
 ## What failed
 
