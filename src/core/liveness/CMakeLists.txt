@@ -1,1 +1,1 @@
-pomona_add_module(liveness DEPENDS model wire adjacency absl::btree)
+pomona_add_module(liveness DEPENDS model wire adjacency absl::flat_hash_map)

@@ -59,50 +59,45 @@ void LivenessAgent::apply_command(const liveness_command::CloseSession& command)
   LivenessSession& session = peers_[index].get_session();
   peers_.erase(peers_.begin() + index);
   peer_ids_.erase(peer_ids_.begin() + index);
+  listings_.remove_source(command.id);
   session.evidence.clear_evidence();
   session.is_released = true;
 }
 
 void LivenessAgent::apply_command(const Listing& listing) {
-  Listing& entry = listings_[listing.label];
-  const bool is_update = entry.in_session == listing.in_session && entry.tag == listing.tag;
-  if (LivenessPeer* peer = find_peer(entry.in_session)) {
-    peer->count_listing(/*is_added=*/false);
+  ListingEntry entry{listing};
+  if (const ListingEntry* old_entry = listings_.find_entry(listing.label)) {
+    if (LivenessPeer* peer = find_peer(old_entry->in_session)) {
+      peer->count_listing(/*is_added=*/false);
+    }
+    if (old_entry->in_session == listing.in_session && old_entry->tag == listing.tag &&
+        listing.in_session != LivenessSessionId{}) {
+      entry.listed_evidence = std::max(entry.listed_evidence, old_entry->listed_evidence);
+    }
   }
   if (LivenessPeer* peer = find_peer(listing.in_session)) {
     peer->count_listing(/*is_added=*/true);
   }
-  const TimePoint listed_evidence = std::exchange(entry, listing).listed_evidence;
-  if (is_update && listing.in_session != LivenessSessionId{}) {
-    entry.listed_evidence = std::max(entry.listed_evidence, listed_evidence);
+  if (const LivenessPeer* peer = find_peer(listing.source.session)) {
+    entry.evidence_word =
+        &peer->get_session().evidence.get_or_add_word(listing.source.label, listing.source.tag);
   }
+  listings_.set_entry(entry);
   due_time_ = std::min(due_time_, entry.get_due_time());
 }
 
 void LivenessAgent::apply_command(const liveness_command::RemoveListing& command) {
-  if (const auto entry = listings_.find(command.label); entry != listings_.end()) {
-    if (LivenessPeer* peer = find_peer(entry->second.in_session)) {
+  if (const ListingEntry* entry = listings_.find_entry(command.label)) {
+    if (LivenessPeer* peer = find_peer(entry->in_session)) {
       peer->count_listing(/*is_added=*/false);
     }
-    listings_.erase(entry);
+    listings_.remove_entry(command.label);
   }
 }
 
 LivenessPeer* LivenessAgent::find_peer(LivenessSessionId id) {
   const auto match = std::ranges::lower_bound(peer_ids_, id);
   return match == peer_ids_.end() || *match != id ? nullptr : &peers_[match - peer_ids_.begin()];
-}
-
-LivenessPeer* LivenessAgent::find_upstream_peer(const Listing& listing) {
-  LivenessPeer* peer = find_peer(listing.in_session);
-  return peer != nullptr && peer->can_list_ages() ? peer : nullptr;
-}
-
-void LivenessAgent::update_evidence(Listing& listing) {
-  if (const LivenessPeer* peer = find_peer(listing.source.session)) {
-    listing.confirmed_at = std::max(listing.confirmed_at, peer->get_session().evidence.find_evidence(
-                                                              listing.source.label, listing.source.tag));
-  }
 }
 
 LivenessOutput LivenessAgent::run_pass(TimePoint now, const LoopState& loop) {
@@ -125,22 +120,8 @@ LivenessOutput LivenessAgent::run_pass(TimePoint now, const LoopState& loop) {
       peer.begin_keepalive(now);
     }
   }
-  for (auto& [label, listing] : listings_) {
-    if (listing.get_due_time() <= now + kEarlyTickInterval) {
-      check_listing(listing, now, loop.hung_since, output);
-    }
-  }
-  for (auto& [label, listing] : listings_) {
-    if (LivenessPeer* peer = find_peer(listing.in_session); peer != nullptr && peer->is_listing()) {
-      update_evidence(listing);
-      const TimePoint evidence = std::min({listing.confirmed_at, peer->get_arrival_time(), loop.hung_since});
-      peer->add_age(listing, evidence);
-      listing.listed_evidence = std::max(listing.listed_evidence, evidence);
-    } else if (is_tick && find_upstream_peer(listing) == nullptr) {
-      update_evidence(listing);
-      watch_listing(listing, now, output);
-    }
-    schedule_listing(listing, now);
+  for (ListingGroup& group : listings_.get_groups()) {
+    run_group(group, now, is_tick, loop.hung_since, output);
   }
   for (LivenessPeer& peer : peers_) {
     peer.finish_keepalive(now, scratch_, output.datagrams);
@@ -167,10 +148,46 @@ bool LivenessAgent::take_tick(TimePoint now) {
   return true;
 }
 
-void LivenessAgent::check_listing(Listing& listing, TimePoint now, TimePoint max_evidence,
-                                  LivenessOutput& output) {
-  update_evidence(listing);
-  if (LivenessPeer* upstream = find_upstream_peer(listing)) {
+void LivenessAgent::run_group(ListingGroup& group, TimePoint now, bool is_tick, TimePoint max_evidence,
+                              LivenessOutput& output) {
+  LivenessPeer* peer = find_peer(group.in_session);
+  LivenessPeer* upstream = peer != nullptr && peer->can_list_ages() ? peer : nullptr;
+  const bool has_due_listing = group.due_time <= now + kEarlyTickInterval;
+  if (has_due_listing) {
+    for (ListingEntry& listing : group.entries) {
+      if (listing.get_due_time() <= now + kEarlyTickInterval) {
+        check_listing(listing, upstream, now, max_evidence, output);
+      }
+    }
+  }
+  const bool is_listing = upstream != nullptr && upstream->is_listing();
+  const bool is_watching = upstream == nullptr && is_tick;
+  // Without an upstream peer, the loop reads the evidence when it is due.
+  const Duration lead_time = upstream == nullptr ? kMinAgeRetryInterval : Duration{};
+  if (!has_due_listing && !is_listing && !is_watching) {
+    due_time_ = std::min(due_time_, group.due_time == kNever ? kNever : group.due_time - lead_time);
+    return;
+  }
+  group.due_time = kNever;
+  for (ListingEntry& listing : group.entries) {
+    if (is_listing) {
+      listing.update_evidence();
+      const TimePoint evidence = std::min({listing.confirmed_at, upstream->get_arrival_time(), max_evidence});
+      upstream->add_age(listing, evidence);
+      listing.listed_evidence = std::max(listing.listed_evidence, evidence);
+    } else if (is_watching) {
+      listing.update_evidence();
+      watch_listing(listing, now, output);
+    }
+    group.due_time = std::min(group.due_time, listing.get_due_time());
+    schedule_listing(listing, lead_time, now);
+  }
+}
+
+void LivenessAgent::check_listing(ListingEntry& listing, LivenessPeer* upstream, TimePoint now,
+                                  TimePoint max_evidence, LivenessOutput& output) {
+  listing.update_evidence();
+  if (upstream != nullptr) {
     if (!upstream->is_listing() && max_evidence > now - kMaxHangTime &&
         std::min({listing.confirmed_at, upstream->get_arrival_time(), max_evidence}) >
             listing.listed_evidence + kAgeRoundingError) {
@@ -197,13 +214,10 @@ void LivenessAgent::watch_listing(Listing& listing, TimePoint now, LivenessOutpu
 }
 
 // Arrivals need not wake the thread, so it polls for evidence that is overdue.
-void LivenessAgent::schedule_listing(const Listing& listing, TimePoint now) {
-  TimePoint time = listing.get_due_time();
-  if (time - kMinAgeRetryInterval > due_time_) {
+void LivenessAgent::schedule_listing(const Listing& listing, Duration lead_time, TimePoint now) {
+  TimePoint time = listing.get_due_time() - lead_time;
+  if (time > due_time_) {
     return;
-  }
-  if (find_upstream_peer(listing) == nullptr) {
-    time -= kMinAgeRetryInterval;  // The loop reads it at that time.
   }
   if (listing.listed_evidence <= now - kMaxEvidenceAge) {
     // It has expired at the head-end, so only its return there is urgent.

@@ -7,8 +7,7 @@
 //   3. a sleep until update_deadline, or until the router's Output::wakes_liveness_thread.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include "core/liveness/listing_table.h"
 #include "core/liveness/liveness_peer.h"
 
 namespace pomona {
@@ -49,20 +48,23 @@ class LivenessAgent {
   void apply_command(const Listing& listing);
   void apply_command(const liveness_command::RemoveListing& command);
   [[nodiscard]] LivenessPeer* find_peer(LivenessSessionId id);
-  // Returns the peer to which this thread lists `listing`, or nullptr.
-  [[nodiscard]] LivenessPeer* find_upstream_peer(const Listing& listing);
-  void update_evidence(Listing& listing);
-  // Begins the keepalives that are due before their tick, and reports late and returning evidence.
-  void check_listing(Listing& listing, TimePoint now, TimePoint max_evidence, LivenessOutput& output);
+  // Sends the ages of `group` if they are due, and schedules the next look at them.
+  void run_group(ListingGroup& group, TimePoint now, bool is_tick, TimePoint max_evidence,
+                 LivenessOutput& output);
+  // Begins a keepalive that is due before its tick, and reports late and returning evidence. `upstream` is
+  // the peer to which this thread lists `listing`, or nullptr.
+  void check_listing(ListingEntry& listing, LivenessPeer* upstream, TimePoint now, TimePoint max_evidence,
+                     LivenessOutput& output);
   static void watch_listing(Listing& listing, TimePoint now, LivenessOutput& output);
-  void schedule_listing(const Listing& listing, TimePoint now);
+  // The next look is due `lead_time` before the evidence reaches its limit.
+  void schedule_listing(const Listing& listing, Duration lead_time, TimePoint now);
   // Returns whether a keepalive is due on every link.
   bool take_tick(TimePoint now);
 
   LivenessChannel& channel_;
   std::vector<LivenessSessionId> peer_ids_;  // In ascending order, like `peers_`.
   std::vector<LivenessPeer> peers_;
-  absl::btree_map<Label, Listing> listings_;
+  ListingTable listings_;
   wire::LivenessDatagram scratch_;
   TimePoint tick_time_ = kNever;
   TimePoint due_time_ = kNever;

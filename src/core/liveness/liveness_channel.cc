@@ -23,11 +23,6 @@ void LivenessChannel::close_session(LivenessSessionId id) {
   commands_.push_value(liveness_command::CloseSession{id});
 }
 
-void LivenessChannel::set_listing(const Listing& listing) {
-  commands_.push_value(listing);
-  request_pass(listing.get_due_time());
-}
-
 TimePoint LivenessChannel::find_evidence(const EvidenceSource& source) const {
   const auto id = std::ranges::lower_bound(open_ids_, source.session);
   return id == open_ids_.end() || *id != source.session

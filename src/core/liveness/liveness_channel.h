@@ -86,7 +86,8 @@ class LivenessChannel {
   // For the loop. The result is valid until close_session.
   LivenessSession& open_session(TimePoint now, Duration keepalive_interval, Duration hold_time);
   void close_session(LivenessSessionId id);
-  void set_listing(const Listing& listing);
+  // The thread applies it in its next pass. See request_pass.
+  void set_listing(const Listing& listing) { commands_.push_value(listing); }
   void remove_listing(Label label) { commands_.push_value(liveness_command::RemoveListing{label}); }
   // Returns TimePoint::min() if there is none, or the session is closed.
   [[nodiscard]] TimePoint find_evidence(const EvidenceSource& source) const;

@@ -1,20 +1,18 @@
 #include "core/liveness/received_evidence.h"
 
 namespace pomona {
-namespace {
 
-constexpr unsigned kTimeBitCount = 48;
-constexpr Duration kTimeUnit{16};  // The bits then last for 142 years.
-
-}  // namespace
+ReceivedEvidence::Word& ReceivedEvidence::get_or_add_word(Label label, LabelTag tag) {
+  const std::size_t page_index = label / kLabelsPerPage;
+  return root_.get_or_add_child(page_index / kDirectorySize)
+      .get_or_add_child(page_index)[get_word_index(label, tag)];
+}
 
 void ReceivedEvidence::record_evidence(Label label, LabelTag tag, TimePoint time, bool may_replace_tag) {
   if (time < TimePoint(kTimeUnit)) {
     return;
   }
-  const std::size_t page_index = label / kLabelsPerPage;
-  std::atomic<std::uint64_t>& word = root_.get_or_add_child(page_index / kDirectorySize)
-                                         .get_or_add_child(page_index)[get_word_index(label, tag)];
+  Word& word = get_or_add_word(label, tag);
   const std::uint64_t old_value = word.load(std::memory_order_relaxed);
   const std::uint64_t value =
       std::uint64_t{tag} << kTimeBitCount | static_cast<std::uint64_t>(time.time_since_epoch() / kTimeUnit);
@@ -27,12 +25,7 @@ TimePoint ReceivedEvidence::find_evidence(Label label, LabelTag tag) const {
   const std::size_t page_index = label / kLabelsPerPage;
   const auto* directory = root_.find_child(page_index / kDirectorySize);
   const Page* page = directory == nullptr ? nullptr : directory->find_child(page_index);
-  const std::uint64_t value =
-      page == nullptr ? 0 : (*page)[get_word_index(label, tag)].load(std::memory_order_relaxed);
-  if (value == 0 || value >> kTimeBitCount != tag) {
-    return TimePoint::min();
-  }
-  return TimePoint(kTimeUnit * static_cast<Duration::rep>(value % (std::uint64_t{1} << kTimeBitCount)));
+  return page == nullptr ? TimePoint::min() : read_word((*page)[get_word_index(label, tag)], tag);
 }
 
 }  // namespace pomona

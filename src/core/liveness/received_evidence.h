@@ -13,6 +13,17 @@ namespace pomona {
 
 class ReceivedEvidence {
  public:
+  using Word = std::atomic<std::uint64_t>;  // A tag and a time.
+
+  // Returns TimePoint::min() unless `word` has evidence for `tag`.
+  [[nodiscard]] static TimePoint read_word(const Word& word, LabelTag tag) {
+    const std::uint64_t value = word.load(std::memory_order_relaxed);
+    const auto time = static_cast<Duration::rep>(value % (std::uint64_t{1} << kTimeBitCount));
+    return value == 0 || value >> kTimeBitCount != tag ? TimePoint::min() : TimePoint(kTimeUnit * time);
+  }
+
+  // For the thread. The result is valid until clear_evidence.
+  Word& get_or_add_word(Label label, LabelTag tag);
   // Only the newest datagram `may_replace_tag`.
   void record_evidence(Label label, LabelTag tag, TimePoint time, bool may_replace_tag);
   // Returns TimePoint::min() if there is none.
@@ -48,13 +59,15 @@ class ReceivedEvidence {
     std::array<std::atomic<Child*>, kCount> children_{};
   };
 
+  static constexpr unsigned kTimeBitCount = 48;
+  static constexpr Duration kTimeUnit{16};  // The bits then last for 142 years.
   static constexpr std::size_t kLabelsPerPage = 64;
   static constexpr std::size_t kDirectorySize = 128;
   static_assert(kLabelsPerPage * kDirectorySize * kDirectorySize == kLabelSpaceSize);
 
-  // A word has a tag and a time. A label has one for even tags and one for odd tags, so the evidence for the
+  // A label has one word for even tags and one for odd tags, so the evidence for the
   // old route of a repair stays until the loop has handled the RepairResv.
-  using Page = std::array<std::atomic<std::uint64_t>, 2 * kLabelsPerPage>;
+  using Page = std::array<Word, 2 * kLabelsPerPage>;
 
   static std::size_t get_word_index(Label label, LabelTag tag) {
     return (2 * (label % kLabelsPerPage)) + (tag % 2U);

@@ -3,6 +3,7 @@
 // emptied it.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <utility>
 
@@ -12,41 +13,53 @@ template <typename Value>
 class SpscQueue {
  public:
   SpscQueue() = default;
-  ~SpscQueue() { delete_nodes_before(nullptr); }
+  ~SpscQueue() { delete_blocks_before(nullptr); }
   SpscQueue(const SpscQueue&) = delete;
   SpscQueue& operator=(const SpscQueue&) = delete;
 
   void push_value(const Value& value) {
-    delete_nodes_before(consumed_.load(std::memory_order_acquire));
-    auto* node = new Node{value};
-    std::exchange(newest_, node)->next.store(node);
+    const std::size_t count = pushed_count_.load(std::memory_order_relaxed);
+    if (count % kBlockSize == 0 && count > 0) {
+      delete_blocks_before(consumed_block_.load(std::memory_order_acquire));
+      newest_block_->next = new Block;
+      newest_block_ = newest_block_->next;
+    }
+    newest_block_->values[count % kBlockSize] = value;
+    pushed_count_.store(count + 1);
   }
 
   // For the consumer. The result is valid until the next call, and nullptr if the queue is empty.
   const Value* pop_value() {
-    Node* node = consumed_.load(std::memory_order_relaxed)->next.load();
-    if (node == nullptr) {
+    if (popped_count_ == pushed_count_.load()) {
       return nullptr;
     }
-    consumed_.store(node, std::memory_order_release);
-    return &node->value;
+    Block* block = consumed_block_.load(std::memory_order_relaxed);
+    if (popped_count_ % kBlockSize == 0 && popped_count_ > 0) {
+      block = block->next;
+      consumed_block_.store(block, std::memory_order_release);
+    }
+    return &block->values[popped_count_++ % kBlockSize];
   }
 
  private:
-  struct Node {
-    Value value{};
-    std::atomic<Node*> next = nullptr;
+  static constexpr std::size_t kBlockSize = 15;  // A block of Listings fits glibc's thread cache.
+
+  struct Block {
+    Block* next = nullptr;
+    std::array<Value, kBlockSize> values{};
   };
 
-  void delete_nodes_before(const Node* end) {
-    while (oldest_ != end) {
-      delete std::exchange(oldest_, oldest_->next.load(std::memory_order_relaxed));
+  void delete_blocks_before(const Block* end) {
+    while (oldest_block_ != end) {
+      delete std::exchange(oldest_block_, oldest_block_->next);
     }
   }
 
-  Node* oldest_ = new Node;
-  Node* newest_ = oldest_;
-  std::atomic<Node*> consumed_ = oldest_;
+  Block* oldest_block_ = new Block;
+  Block* newest_block_ = oldest_block_;
+  std::atomic<Block*> consumed_block_ = oldest_block_;
+  std::atomic<std::size_t> pushed_count_ = 0;
+  std::size_t popped_count_ = 0;
 };
 
 }  // namespace pomona

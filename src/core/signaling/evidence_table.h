@@ -161,8 +161,10 @@ class EvidenceTable {
 
   // Returns `confirmed_at`, or the newer evidence that the thread has received.
   [[nodiscard]] TimePoint read_evidence(const Entry& entry) const;
-  // Brings the thread's copy up to date.
+  // Brings the thread's copy up to date, and makes the thread look at it by the time that it is due.
   void publish_entry(Label label);
+  // Only does the former.
+  void copy_entry(Label label);
   void set_source(Label label, const EvidenceSource& source);
   void set_entry(Label label, TimePoint confirmed_at, const AgeLimit& limit);
   // Of a watched hop.

@@ -52,10 +52,19 @@ void EvidenceTable::set_source(Label label, const EvidenceSource& source) {
   Entry& entry = entries_[label];
   entry.confirmed_at = read_evidence(entry);
   entry.source = source;
-  publish_entry(label);
+  // No age becomes due earlier. `listed_evidence` is old while the thread lists it, and would wake the
+  // thread.
+  copy_entry(label);
 }
 
 void EvidenceTable::publish_entry(Label label) {
+  copy_entry(label);
+  if (const Entry& entry = entries_[label]; entry.is_published) {
+    channel_->request_pass(std::max(entry.listed_evidence, TimePoint()) + get_limit(label).age);
+  }
+}
+
+void EvidenceTable::copy_entry(Label label) {
   Entry& entry = entries_[label];
   const bool was_published = entry.is_published;
   entry.is_published = entry.list_index != kNotListed && (entry.in_session != LivenessSessionId{} ||
