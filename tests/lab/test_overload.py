@@ -5,10 +5,11 @@ import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
-from lab_harness import wait_until
+from lab_harness import make_ring, wait_until
 
 BUSY_PROCESS_COUNT = 30
 
@@ -96,3 +97,27 @@ def test_routers_of_a_lab_share_one_session_apart_from_their_caller(ring):
     sessions = {os.getsid(process_id) for process_id in ring.list_process_ids()}
     assert os.getsid(0) not in sessions
     assert len(sessions) == 1
+
+
+def read_scheduler_group(process_id):
+    """Return the name and the weight of the process's autogroup. See sched(7)."""
+    name, _, nice_value = Path(f"/proc/{process_id}/autogroup").read_text().split()
+    return name, 1.25 ** -int(nice_value)
+
+
+def test_router_that_starts_again_gets_its_share_of_the_cores(create_lab):
+    if not Path("/proc/self/autogroup").exists():
+        pytest.skip("the kernel has no autogroups")
+    router_count = 12
+    lab = create_lab()
+    lab.start(make_ring(router_count))
+    lab.run("lab", "kill", "r0")
+    other_ids = lab.list_process_ids()
+    lab.run("lab", "start", "r0")
+    (process_id,) = set(lab.list_process_ids()) - set(other_ids)
+    group, weight = read_scheduler_group(process_id)
+    _, lab_weight = read_scheduler_group(other_ids[0])
+    assert weight >= 2 * lab_weight / router_count
+    if os.geteuid() == 0 and lab_weight > 1:
+        assert group != read_scheduler_group("self")[0]
+        assert weight < lab_weight / 2
