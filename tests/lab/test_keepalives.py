@@ -4,6 +4,7 @@ import ctypes
 import json
 import os
 import re
+import signal
 import socket
 import time
 from pathlib import Path
@@ -44,6 +45,22 @@ def test_adjacency_outlasts_a_stall_of_the_event_loop_but_not_a_hang(create_lab,
 
     with stall_main_thread(process_id):
         wait_until(lambda: lab.fetch("a", "status")["counters"]["adjacency_losses"] == 1, timeout_s=10)
+
+
+def test_thread_keeps_its_ticks_while_its_process_is_mostly_stopped(create_lab):
+    lab = create_lab(make_topology([make_link("a", "b")]))
+    process_id = lab.get_router("b")["pid"]
+
+    def is_relayed_after_pause():
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep(0.19)
+        os.kill(process_id, signal.SIGCONT)
+        time.sleep(0.01)
+        return lab.fetch("a", "status")["counters"]["relayed_links"] == 1
+
+    # A link stays relayed for at most 500 ms after each datagram of the neighbor's thread.
+    wait_until(lambda: lab.fetch("a", "status")["counters"]["relayed_links"] == 1)
+    assert any(all(is_relayed_after_pause() for _ in range(8)) for _ in range(30))
 
 
 def test_long_link_keeps_its_adjacency_under_packet_loss(create_lab):

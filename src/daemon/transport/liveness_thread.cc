@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -34,7 +35,10 @@ class LivenessThread::Worker {
   Worker(LivenessThread& owner, LivenessChannel& channel, int socket)
       : owner_(owner),
         agent_(channel),
-        descriptors_{{owner.thread_signal_.get(), POLLIN}, {socket, POLLIN}} {}
+        timer_(timerfd_create(kMonotonicClock, TFD_CLOEXEC)),
+        descriptors_{{owner.thread_signal_.get(), POLLIN}, {timer_.get(), POLLIN}, {socket, POLLIN}} {
+    POMONA_CHECK(timer_.is_open(), "timerfd_create: {}", format_system_error());
+  }
 
   void run_thread(const std::stop_token& stop) {
     prctl(PR_SET_NAME, "liveness");
@@ -89,7 +93,7 @@ class LivenessThread::Worker {
       }
       return held.due_time <= now;
     });
-    for (const pollfd& socket : std::span(descriptors_).subspan(1)) {
+    for (const pollfd& socket : std::span(descriptors_).subspan(kFirstSocketIndex)) {
       const auto handle = [this](auto datagram, const auto& source, TimePoint now) {
         handle_datagram(datagram, source, now);
       };
@@ -185,19 +189,31 @@ class LivenessThread::Worker {
                              std::ranges::all_of(paths_, &LivenessPath::is_local);
     const bool is_paused = !is_deferred && now < flood_pause_end_;
     deadline = is_paused ? std::min(deadline, flood_pause_end_) : deadline;
-    const timespec timeout =
-        convert_to_timespec(std::clamp<Duration>(deadline - now, {}, std::chrono::hours(1)));
-    if (ppoll(descriptors_.data(), is_deferred || is_paused ? 1 : descriptors_.size(), &timeout,
-              &wait_mask_) > 0 &&
+    set_timer(std::max(deadline, now));
+    if (ppoll(descriptors_.data(), is_deferred || is_paused ? kFirstSocketIndex : descriptors_.size(),
+              nullptr, &wait_mask_) > 0 &&
         descriptors_.front().revents != 0) {
       eventfd_t count = 0;
       eventfd_read(descriptors_.front().fd, &count);
     }
   }
 
+  // The timeout of ppoll would not count the time for which the process is stopped.
+  void set_timer(TimePoint time) {
+    if (std::exchange(timer_time_, time) != time) {
+      const itimerspec times{.it_value =
+                                 time == kNever ? timespec{} : convert_to_timespec(time.time_since_epoch())};
+      timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &times, nullptr);
+    }
+  }
+
+  static constexpr std::size_t kFirstSocketIndex = 2;
+
   LivenessThread& owner_;
   LivenessAgent agent_;
-  std::vector<pollfd> descriptors_;  // The loop's signal, and then the sockets.
+  FileDescriptor timer_;
+  TimePoint timer_time_ = kNever;
+  std::vector<pollfd> descriptors_;  // The loop's signal, the timer, and then the sockets.
   std::vector<LivenessPath*> paths_;
   std::vector<HeldDatagram> outgoing_;  // To other machines.
   std::vector<HeldDatagram> incoming_;  // From this machine.
