@@ -236,6 +236,9 @@ ExplanationStep run_explanation_step(PathFinder& finder, const BandwidthView& vi
   if (query.source == kNoNode || query.destination == kNoNode) {
     return {Reason{ReasonCode::kUnreachable, "the tail-end is not in the link-state database"}};
   }
+  if (finder.is_reachable(query.source) != finder.is_reachable(query.destination)) {
+    return {make_reason(view.get_graph(), ReasonCode::kUnreachable, query)};
+  }
   RelaxedQuery relaxed(query);
   for (std::size_t index = 0; index < kRelaxationOrder.size(); ++index) {
     const ReasonCode requirement = kRelaxationOrder[index];

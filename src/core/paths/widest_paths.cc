@@ -34,6 +34,7 @@ bool FitFilter::may_fit(NodeIndex destination, Mbps bandwidth_mbps, Priority pri
     priority_ = priority;
     max_mbps_ = bandwidth_mbps;
     widths_mbps_ = compute_widest_paths(view_, source_, priority, AdmissionLevel::kPreempt, max_mbps_);
+    forward_visit_count_ += widths_mbps_.size();
   }
   return widths_mbps_[destination] >= bandwidth_mbps;
 }

@@ -22,6 +22,10 @@ class FitFilter {
   FitFilter(const BandwidthView& view, NodeIndex source) : view_(view), source_(source) {}
 
   [[nodiscard]] bool may_fit(NodeIndex destination, Mbps bandwidth_mbps, Priority priority);
+  // The nodes that all calls have visited.
+  [[nodiscard]] std::size_t get_visit_count() const {
+    return backward_expansion_count_ + forward_visit_count_;
+  }
 
  private:
   // Searches backward, and returns false once the calls together have expanded a quarter of the graph.
@@ -34,6 +38,7 @@ class FitFilter {
   Mbps max_mbps_ = 0;
   std::vector<Mbps> widths_mbps_;
   std::size_t backward_expansion_count_ = 0;
+  std::size_t forward_visit_count_ = 0;
 };
 
 }  // namespace pomona

@@ -148,6 +148,7 @@ struct AwaitingSwap {};  // Setup::lsp is reserved, and waits for the activation
 // For the TED to improve.
 struct Blocked {
   bool needs_topology_change = false;  // No free bandwidth would give the setup a path.
+  bool is_unreachable = false;         // The same for a lost link, since no live links lead to the tail-end.
 };
 
 using Variant = std::variant<Queued, Signaling, AwaitingLedgerReports, AwaitingPartner, AwaitingMove, Backoff,

@@ -169,6 +169,9 @@ std::optional<SetupResult> SetupEngine::run_search_step(Setup& setup, SearchCurs
   } else if (cursor.moves_partners()) {
     diversity_.watch_partners(setup, [](const Tunnel* partner) { return !partner->is_idle(); });
   }
+  if (cursor.stage == SearchStage::kUnreserved && setup.is_restoration() && !is_tail_end_reachable(setup)) {
+    cursor = {SearchStage::kExplanation};
+  }
   const SearchCounts counts(ted_);
   Selection selection = selector_.select_path(setup, cursor);
   counts.record_step(setup, cursor);
@@ -479,6 +482,7 @@ void SetupEngine::block_setup(Setup& setup, TimePoint wake_time, setup_state::Bl
                      std::min(now + kMaxBackoff / 2 + context_.draw_jitter(kMaxBackoff), setup.deadline));
     return;
   }
+  state.is_unreachable = !is_tail_end_reachable(setup);
   const auto get_if_future = [now](TimePoint time) { return time > now ? time : kNever; };
   const TimePoint preemption_time =
       setup.demand->spec.priority < kLowestPriority ? setup.preempt_from : kNever;
@@ -486,6 +490,10 @@ void SetupEngine::block_setup(Setup& setup, TimePoint wake_time, setup_state::Bl
       setup, state,
       std::min({wake_time, setup.deadline, setup.explain_at, get_recheck_time(setup),
                 get_if_future(preemption_time), get_if_future(selector_.get_next_displacement_time(setup))}));
+}
+
+bool SetupEngine::is_tail_end_reachable(const Setup& setup) const {
+  return ted_.get_finder().is_reachable(ted_.get_graph().find_node(setup.demand->tail_end));
 }
 
 void SetupEngine::retry_setup(Setup& setup) {

@@ -77,6 +77,7 @@ class SetupEngine : HeadEndPart {
   [[nodiscard]] bool request_reports(Setup& setup, std::vector<EdgeIndex> edges);
   // Returns false once the owners have had their time to reply.
   [[nodiscard]] bool begin_confirmation(Setup& setup) const;
+  [[nodiscard]] bool is_tail_end_reachable(const Setup& setup) const;
   [[nodiscard]] TimePoint get_recheck_time(const Setup& setup) const;
 
   SetupQueue& queue_;

@@ -70,7 +70,12 @@ void SetupQueue::mark_blocked(Setup& setup) {
 
 SetupQueue::Key SetupQueue::make_key(const Setup& setup) {
   const TunnelSpec& spec = setup.demand->spec;
-  return {setup.get_policy().work_class, setup.needs_search, spec.priority, -spec.bandwidth_mbps,
+  const auto* blocked = std::get_if<Blocked>(&setup.state);
+  return {blocked != nullptr && blocked->is_unreachable,
+          setup.get_policy().work_class,
+          setup.needs_search,
+          spec.priority,
+          -spec.bandwidth_mbps,
           setup.tunnel->id};
 }
 
@@ -125,7 +130,7 @@ bool SetupQueue::has_due_step() {
   if (ted_.take_feedback_expiry()) {
     handle_bandwidth_improved();
   }
-  if (blocked_.empty()) {
+  if (!needs_wake_round()) {
     pending_changes_ = {};
     wake_round_.reset();
   }
@@ -137,9 +142,9 @@ TimePoint SetupQueue::get_next_deadline() const {
     return get_now();
   }
   const TimePoint timer = std::min(get_search_time(), get_timer_time());
-  return blocked_.empty() ? timer
-                          : std::min({timer, get_wake_time(),
-                                      std::max(ted_.get_next_expiry(), get_earliest_round_time())});
+  return !needs_wake_round() ? timer
+                             : std::min({timer, get_wake_time(),
+                                         std::max(ted_.get_next_expiry(), get_earliest_round_time())});
 }
 
 void SetupQueue::run_next_step(const std::function<void(Setup&)>& serve) {
@@ -171,8 +176,9 @@ void SetupQueue::run_next_step(const std::function<void(Setup&)>& serve) {
 // The first key of each priority has its largest tunnel.
 Mbps SetupQueue::find_needed_mbps() const {
   Mbps needed_mbps = 0;
-  for (auto key = blocked_.begin(); key != blocked_.end() && key->work_class <= WorkClass::kRestoration;
-       key = blocked_.upper_bound({key->work_class, key->needs_search, key->priority, kMaxMbps})) {
+  for (auto key = blocked_.begin();
+       key != blocked_.end() && !key->is_unreachable && key->work_class <= WorkClass::kRestoration;
+       key = blocked_.upper_bound({false, key->work_class, key->needs_search, key->priority, kMaxMbps})) {
     needed_mbps = std::max(needed_mbps, -key->negated_bandwidth_mbps);
   }
   return needed_mbps;
@@ -223,8 +229,13 @@ void SetupQueue::wake_answered_setups() {
   }
 }
 
+bool SetupQueue::needs_wake_round() const {
+  return !blocked_.empty() &&
+         (!blocked_.begin()->is_unreachable || pending_changes_.has_topology_change || wake_round_);
+}
+
 TimePoint SetupQueue::get_wake_time() const {
-  if (blocked_.empty()) {
+  if (!needs_wake_round()) {
     return kNever;
   }
   return wake_round_ ? get_now()
@@ -252,20 +263,22 @@ void SetupQueue::wake_blocked_setups() {
     wake_round_ = {*blocked_.begin(), std::exchange(pending_changes_, {})};
     last_round_time_ = get_now();
   }
+  const TedChanges changes = wake_round_->changes;
   std::vector<Key> keys;
   auto next = blocked_.lower_bound(wake_round_->next_key);
-  for (; next != blocked_.end() && keys.size() < kMaxWakeCountPerStep &&
+  const auto has_next = [&] {
+    return next != blocked_.end() && (changes.has_topology_change || !next->is_unreachable);
+  };
+  for (; has_next() && keys.size() < kMaxWakeCountPerStep &&
          (keys.empty() || next->priority == keys.front().priority);
        ++next) {
     keys.push_back(*next);
   }
-  const bool is_last_step = next == blocked_.end();
+  const bool is_last_step = !has_next();
   wake_round_->next_key = is_last_step ? Key{} : *next;
 
-  const TedChanges changes = wake_round_->changes;
   context_.budget.switch_class(keys.empty() ? WorkClass::kRequest : keys.front().work_class);
   FitFilter filter(ted_.get_bandwidth(), ted_.get_own_node());
-  context_.budget.charge(keys.size() + graph.get_nodes().size());
   for (const Key& key : keys) {
     Setup& setup = get_setup(key);
     const NodeIndex tail_end = graph.find_node(setup.demand->tail_end);
@@ -282,6 +295,7 @@ void SetupQueue::wake_blocked_setups() {
       review_down_reason(setup, changes.has_lost_links || changes.has_topology_change);
     }
   }
+  context_.budget.charge(keys.size() + (kNodeVisitUnits * filter.get_visit_count()));
   if (is_last_step) {
     wake_round_.reset();
   }

@@ -58,6 +58,7 @@ class SetupQueue : HeadEndPart {
   // The order of service: by work class, then those that return to a known route, then by priority, then the
   // largest tunnel first.
   struct Key {
+    bool is_unreachable;  // See setup_state::Blocked. Only a change of the topology concerns these setups.
     WorkClass work_class;
     bool needs_search;
     Priority priority;
@@ -89,6 +90,8 @@ class SetupQueue : HeadEndPart {
   [[nodiscard]] bool has_new_replies() const {
     return !awaiting_reports_.empty() && ledger_reply_count_ != ted_.get_ledger_reply_count();
   }
+  // Whether the running wake round, or the next one, has a setup to visit.
+  [[nodiscard]] bool needs_wake_round() const;
   void wake_answered_setups();
   void wake_blocked_setups();
   void review_down_reason(Setup& setup, bool has_topology_change);
