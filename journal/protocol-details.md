@@ -389,7 +389,7 @@ replicas are read, and one of a committed entry's three disks is intact. Round 1
 - The configuration lacks a majority of the state's replica set, unless the ready owner had accepted that change.
 - The own copy is empty or damaged, and a majority of that set is empty, damaged or no longer configured.
 - A router outside the configuration advertises a copy of a later replica set, or any copy while no other has a state. Replicas do so in their
-  topology records if the set has at most two members, or a pending change removes its majority.
+  topology records if the set has at most two members, an earlier set had one, or a pending change removes its majority.
 - A disk from before a rebuild has returned with the highest epoch, from a `recover` or a wrong clock: as many other copies have later writes, or belong to a log
   that is still caught up or has a later *origin*, the first epoch, which all its states inherit. `recover` keeps their writes.
 - The copies have two origins, and only clocks could order them: the best state's log has neither three copies nor the only caught-up replicas, or each log has half.
@@ -403,8 +403,8 @@ replicas are read, and one of a committed entry's three disks is intact. Round 1
 
 If a fetch lasts over 500 ms, the owner also fetches from the replicas with an equal copy, and continues with the fastest.
 If a majority of another set than the configured one is caught up, and is a majority of both, the owner catches up with that set, and changes it afterwards.
-It first dials the other configured replicas for 1 s and three hold times, since one may name a later set. A start that finds no state, or only that of a single replica, may wait
-for at most that time for the topology records of all routers.
+It first dials the other configured replicas for 1 s and three hold times, since one may name a later set. A start that finds no state may wait
+for at most that time for the topology records of all routers. One with a single replica takes a [census](single-replica-census.md).
 
 A ready owner repeats both rounds with its own state when its replica set changes, when a reload adds `network_id`, and
 when it meets a higher promise that an interrupted start left on a minority. It adopts another state only once per start.

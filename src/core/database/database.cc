@@ -225,6 +225,9 @@ tl::expected<OriginIndex, std::string> Database::apply_topology(RouterId router,
   }
   const OriginIndex index = find_or_add_origin(router);
   Origin& origin = origins_[index];
+  if (!content.replica_set_notice.empty()) {
+    replica_set_notices_[content.router] = content.replica_set_notice;
+  }
   const Record& old_record = origin.records.topology;
   const bool is_other_boot =
       old_record.version.incarnation != incarnation || deferred_topologies_.contains(origin.node);
@@ -298,9 +301,6 @@ void Database::set_topology(Origin& origin, const TopologyContent& content) {
   tree_.handle_changed_node(origin.node);
   tree_.handle_changed_edges(std::span(changes.lost_edges).subspan(lost_edge_count));
   tree_.handle_changed_edges(std::span(changes.gained_edges).subspan(gained_edge_count));
-  if (!content.replica_set_notice.empty()) {
-    replica_set_notices_[content.router] = content.replica_set_notice;
-  }
   const auto leads_here = [this](EdgeIndex edge) {
     return graph_.get_node(graph_.get_edge(edge).to).id == get_own_router();
   };

@@ -56,12 +56,13 @@ TopologyPoll::TopologyPoll(Context& context, RouterId own_id, const Graph& graph
   });
   datagrams.add_handler(Payload::kPollReply, [this](const Payload& payload, auto&& /*bytes*/) {
     const wire::PollReply& reply = payload.poll_reply();
-    handle_reply(reply.poll_id(), {reply.digest(), reply.boundary_digest()});
+    handle_reply(reply.poll_id(),
+                 {reply.digest(), reply.boundary_digest(), reply.record_digest(), reply.record_count()});
   });
   datagrams.add_handler(Payload::kPollResult, [this](const Payload& payload, auto&& /*bytes*/) {
     const wire::PollResult& result = payload.poll_result();
     handle_result(TimePoint(Duration(static_cast<Duration::rep>(result.request_time_us()))),
-                  {result.digest(), result.boundary_digest()});
+                  {result.digest(), result.boundary_digest(), result.record_digest(), result.record_count()});
   });
 }
 
@@ -103,6 +104,24 @@ bool TopologyPoll::is_confirmed(TimePoint since) {
 bool TopologyPoll::is_partition_confirmed(TimePoint since) {
   return is_confirmed(since) ||
          (result_request_time_ >= since && result_digests_.boundary == get_partition().digests.boundary);
+}
+
+bool TopologyPoll::are_records_confirmed(TimePoint since) {
+  if (!is_confirmed(since)) {
+    return false;
+  }
+  const Partition& partition = get_partition();
+  std::uint64_t digest = hash_record(own_id_);
+  for (NodeIndex node = 0; node < partition.tree_edges.size(); ++node) {
+    digest += partition.tree_edges[node] != kNoEdge ? hash_record(graph_.get_node(node).id) : 0;
+  }
+  context_.budget.charge(partition.router_count * kNodeVisitUnits);
+  return result_digests_.record_count < partition.router_count || result_digests_.records == digest;
+}
+
+std::uint64_t TopologyPoll::hash_record(RouterId router) const {
+  const std::string_view body = get_record_(router);
+  return XXH3_64bits(body.data(), body.size());
 }
 
 bool TopologyPoll::can_replace_queries(std::size_t router_count) {
@@ -201,7 +220,8 @@ void TopologyPoll::handle_query(const wire::PollQuery& query, Requests requests)
     link_sum += to_integer(link);
     boundary_digest ^= to_integer(link);
   }
-  handle_reply(query.poll_id(), {hash_router_links(own_id_, link_sum), boundary_digest});
+  handle_reply(query.poll_id(),
+               {hash_router_links(own_id_, link_sum), boundary_digest, hash_record(own_id_), 1});
 }
 
 void TopologyPoll::handle_reply(std::uint64_t poll_id, Digests digests) {
@@ -211,6 +231,8 @@ void TopologyPoll::handle_reply(std::uint64_t poll_id, Digests digests) {
   }
   entry->second.digests.links += digests.links;
   entry->second.digests.boundary ^= digests.boundary;
+  entry->second.digests.records += digests.records;
+  entry->second.digests.record_count += digests.record_count;
   if (--entry->second.pending_reply_count > 0) {
     return;
   }
@@ -220,6 +242,8 @@ void TopologyPoll::handle_reply(std::uint64_t poll_id, Digests digests) {
     payload.mutable_poll_reply()->set_poll_id(poll_id);
     payload.mutable_poll_reply()->set_digest(poll.digests.links);
     payload.mutable_poll_reply()->set_boundary_digest(poll.digests.boundary);
+    payload.mutable_poll_reply()->set_record_digest(poll.digests.records);
+    payload.mutable_poll_reply()->set_record_count(poll.digests.record_count);
     datagrams_.send_payload({&poll.parent_link, 1}, payload);
   }
   // The tree has a route to each head-end, so thousands of results need no search.
@@ -235,6 +259,8 @@ void TopologyPoll::handle_reply(std::uint64_t poll_id, Digests digests) {
       payload.mutable_poll_result()->set_request_time_us(time_us);
       payload.mutable_poll_result()->set_digest(poll.digests.links);
       payload.mutable_poll_result()->set_boundary_digest(poll.digests.boundary);
+      payload.mutable_poll_result()->set_record_digest(poll.digests.records);
+      payload.mutable_poll_result()->set_record_count(poll.digests.record_count);
       datagrams_.send_payload(route, payload);
     }
   }

@@ -29,12 +29,19 @@ class TopologyPoll {
   // `list_live_links` returns the own links that are up.
   TopologyPoll(Context& context, RouterId own_id, const Graph& graph, DatagramForwarder& datagrams,
                Sender sender, std::function<std::vector<LinkId>()> list_live_links);
+  // `source` returns the body of a router's topology record.
+  void set_record_source(std::function<std::string_view(RouterId)> source) {
+    get_record_ = std::move(source);
+  }
 
   // Whether a poll that was requested at `since` or later agrees with the present database.
   [[nodiscard]] bool is_confirmed(TimePoint since);
   // Whether such a poll shows that no live link leaves the routers which the database reaches. The links
   // among them may differ from the database.
   [[nodiscard]] bool is_partition_confirmed(TimePoint since);
+  // Whether is_confirmed(), and the database has the topology record that each polled router had. A poll
+  // through a router of release 0.3.0 compares no records. It hashes every record.
+  [[nodiscard]] bool are_records_confirmed(TimePoint since);
   // False if `router_count` is small, and a poll would cost or take more than queries, or polls keep failing.
   [[nodiscard]] bool can_replace_queries(std::size_t router_count);
   // The number of routers that this one reaches.
@@ -54,6 +61,8 @@ class TopologyPoll {
   struct Digests {
     std::uint64_t links = 0;
     std::uint64_t boundary = 0;
+    std::uint64_t records = 0;
+    std::uint32_t record_count = 0;
   };
 
   // The routers that this one reaches, as the database shows them.
@@ -79,6 +88,7 @@ class TopologyPoll {
   };
 
   [[nodiscard]] const Partition& get_partition();
+  [[nodiscard]] std::uint64_t hash_record(RouterId router) const;
   void handle_query(const wire::PollQuery& query, Requests requests = {});
   void handle_reply(std::uint64_t poll_id, Digests digests);
   void handle_result(TimePoint request_time, Digests digests);
@@ -89,6 +99,7 @@ class TopologyPoll {
   DatagramForwarder& datagrams_;
   Sender sender_;
   std::function<std::vector<LinkId>()> list_live_links_;
+  std::function<std::string_view(RouterId)> get_record_ = [](RouterId /*router*/) { return ""; };
   std::optional<Partition> partition_;
   std::map<std::uint64_t, PendingPoll> pending_polls_;
 

@@ -19,7 +19,7 @@ CatchUp::CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_
       generation_(settings.generation),
       only_neighbor_(find_only_neighbor(settings)),
       connect_timeout_(std::chrono::seconds(1) + 3 * get_lease_timers(settings.timers).hold_time),
-      is_topology_loaded_(settings.links.empty() || settings.replicas.empty()) {
+      topology_knowledge_(settings.links.empty() ? TopologyKnowledge::kCensus : TopologyKnowledge::kPartial) {
   restart_connect_timeout();
 }
 
@@ -27,11 +27,13 @@ void CatchUp::advance_rounds() {
   // A boot that ended in round 1 can leave a promise on a minority, which would refuse this epoch forever.
   if (((phase_ == Phase::kStoring || phase_ == Phase::kEstablished) &&
        std::ranges::any_of(get_sessions(), std::bind_front(&CatchUp::has_higher_promise, this))) ||
-      (phase_ == Phase::kEstablished && own_copy_.get_header().network_id != get_network_id())) {
+      (phase_ == Phase::kEstablished &&
+       (!is_established() || own_copy_.get_header().network_id != get_network_id()))) {
     restart_rounds();
   }
   if (phase_ == Phase::kPromising && !is_ready()) {
     update_connect_deadline();
+    record_census_answers();
     fetcher_.stage_best_state(get_sessions(), read_copies());
   }
   if (phase_ == Phase::kPromising) {
@@ -63,22 +65,42 @@ TimePoint CatchUp::get_next_deadline() const {
              : kNever;
 }
 
-// The state of a single replica may be that of a former one. If the configuration names only one replica,
-// then two empty copies prove nothing, and neither does the replica's state, which may be outdated. So a
-// start without a state on the own disk waits for the records however long that takes.
+// The promises do not rest on this wait. It lets a start see the copies of a set that the configuration has
+// left altogether, although that exceeds the tolerated losses.
 bool CatchUp::is_waiting_for_topology() const {
   const LogHeader& header = own_copy_.get_header();
-  const bool needs_every_record = mode_ == Mode::kStart && get_sessions().size() == 1 &&
-                                  !own_copy_.get_stored_header().has_state() && !is_alone_with_replica();
-  return !is_ready() && !is_topology_loaded_ && (is_connecting() || needs_every_record) &&
-         header.replicas.size() <= 1 &&
+  return !is_ready() && topology_knowledge_ == TopologyKnowledge::kPartial && is_connecting() &&
+         !get_sessions().empty() && header.replicas.empty() &&
          (!own_copy_.get_stored_header().has_state() || header.replica_set_epoch != 0);
+}
+
+// A set of one replica does not intersect its successor, and an unreachable replica never learns of its
+// removal. So neither that replica nor the own disk, which may be old, shows that no later set exists. Only a
+// read of all routers intersects every set.
+bool CatchUp::needs_census() const {
+  return mode_ == Mode::kStart && topology_knowledge_ != TopologyKnowledge::kCensus &&
+         !get_sessions().empty() &&
+         (get_sessions().size() == 1 ? !is_alone_with_replica()
+                                     : own_copy_.get_header().replicas.size() == 1);
 }
 
 bool CatchUp::is_alone_with_replica() const {
   const ReplicaSession& session = get_sessions().front();
   return session.get_name() == only_neighbor_ && session.has_answered() &&
          session.find_status()->has_only_links_to_owner;
+}
+
+// The answer of an only replica replaces its record, also after the configuration has dropped it.
+void CatchUp::record_census_answers() {
+  for (const ReplicaSession& session : get_sessions()) {
+    if (const ReplicaStatus* status = session.find_status();
+        status != nullptr && !status->neighbors.empty()) {
+      answered_neighbors_[session.get_name()] = status->neighbors;
+      if (status->header.has_state() && status->header.generation == generation_) {
+        add_advertised_replica(session.get_name(), status->header.position.epoch);
+      }
+    }
+  }
 }
 
 void CatchUp::restart_connect_timeout() {
@@ -133,7 +155,7 @@ void CatchUp::run_promise_round() {
     }
     return;
   }
-  if (is_waiting_for_topology()) {
+  if (needs_census() || is_waiting_for_topology()) {
     return;
   }
   choose_epoch();
@@ -359,6 +381,7 @@ LogHeader CatchUp::make_state_header() const {
     header.accepted_replicas.clear();
     header.has_accepted_empty_set = false;
   }
+  header.has_had_single_replica |= header.replicas.size() == 1 || replicas.size() == 1;
   header.replicas = replicas;
   header.promised_epoch = header.position.epoch = epoch_;
   header.format_version = kLogFormatVersion;
@@ -366,6 +389,19 @@ LogHeader CatchUp::make_state_header() const {
   header.generation = generation_;
   record_lineage(header, own_copy_.get_header());
   return header;
+}
+
+std::string CatchUp::describe_census_wait() const {
+  if (unreachable_routers_.empty()) {
+    return "waiting for the other routers to confirm their topology records";
+  }
+  constexpr std::size_t kMaxNamedRouterCount = 8;
+  const auto named =
+      std::span(unreachable_routers_).first(std::min(unreachable_routers_.size(), kMaxNamedRouterCount));
+  return fmt::format(
+      "waiting for routers {}{}, since the log has one replica and a former replica may have the only copy; "
+      "start them and repair their links, or run `pomona router recover --accept-data-loss`",
+      fmt::join(named, ", "), named.size() < unreachable_routers_.size() ? " and others" : "");
 }
 
 std::string CatchUp::describe_wait() const {
@@ -376,11 +412,11 @@ std::string CatchUp::describe_wait() const {
     return fmt::format("fetching the saved requests from replica {}", source->get_name());
   }
   const bool is_reading = phase_ == Phase::kPromising && !has_read_quorum();
+  if (phase_ == Phase::kPromising && !is_reading && needs_census()) {
+    return describe_census_wait();
+  }
   if (!is_reading && is_waiting_for_topology()) {
-    return is_connecting()
-               ? "waiting for the topology records of the other routers"
-               : "waiting for the topology records of the other routers, since a former replica may "
-                 "have the only copy; start them, or run `pomona router recover --accept-data-loss`";
+    return "waiting for the topology records of the other routers";
   }
   ReplicaNames pending_names;
   for (const ReplicaSession& session : get_sessions()) {

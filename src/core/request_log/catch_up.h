@@ -30,9 +30,15 @@ class CatchUp {
   void begin_recovery();  // Does nothing if is_ready().
   // The topology record of `router` says that it holds a copy of this log.
   void add_advertised_replica(const std::string& router, std::uint64_t replica_set_epoch) {
-    advertised_replicas_[router] = replica_set_epoch;
+    advertised_replicas_[router] = std::max(advertised_replicas_[router], replica_set_epoch);
   }
-  void handle_topology_loaded() { is_topology_loaded_ = true; }
+  void handle_topology_loaded() {
+    topology_knowledge_ = std::max(topology_knowledge_, TopologyKnowledge::kLoaded);
+  }
+  void set_unreachable_routers(std::vector<std::string> routers) {
+    unreachable_routers_ = std::move(routers);
+  }
+  void handle_census_completed() { topology_knowledge_ = TopologyKnowledge::kCensus; }
   // The previous process was ready with the own copy, so the rounds store that state.
   void resume_ready() {
     mode_ = Mode::kReconfiguration;
@@ -42,13 +48,17 @@ class CatchUp {
   [[nodiscard]] Mode get_mode() const { return mode_; }
   [[nodiscard]] bool is_ready() const { return mode_ == Mode::kReconfiguration; }
   // Whether appends may be written and committed.
-  [[nodiscard]] bool is_established() const { return phase_ == Phase::kEstablished; }
+  [[nodiscard]] bool is_established() const {
+    return phase_ == Phase::kEstablished && own_copy_.get_withdrawal_epoch() != epoch_;
+  }
   [[nodiscard]] bool is_writing_own_copy() const { return phase_ == Phase::kWritingOwnCopy; }
   // Whether a running router may not have been reached yet. Requires !is_ready().
   [[nodiscard]] bool is_connecting() const {
     return connect_deadline_ != kNever && context_.now.monotonic < connect_deadline_;
   }
   [[nodiscard]] bool is_waiting_for_topology() const;
+  [[nodiscard]] bool needs_census() const;
+  [[nodiscard]] const auto& get_answered_neighbors() const { return answered_neighbors_; }
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
   // The configured one, or else that of the log's state.
@@ -77,6 +87,12 @@ class CatchUp {
 
  private:
   enum class Phase : std::uint8_t { kPromising, kStoring, kWritingOwnCopy, kEstablished };
+  // Which topology records have passed their notices to this start.
+  enum class TopologyKnowledge : std::uint8_t {
+    kPartial,
+    kLoaded,  // One of each router, which may be outdated.
+    kCensus,  // The current one of each router.
+  };
 
   // The end of a recovery. A write with a higher index, or at a later time, is that of a successor.
   struct RecoveryPoint {
@@ -88,6 +104,7 @@ class CatchUp {
   [[nodiscard]] ReadCopies read_copies() const;
   // Whether the only replica is the only other router of the network.
   [[nodiscard]] bool is_alone_with_replica() const;
+  void record_census_answers();
   void restart_connect_timeout();
   void update_connect_deadline();
   void run_promise_round();
@@ -105,6 +122,7 @@ class CatchUp {
   [[nodiscard]] bool has_promised(const ReplicaSession& session) const;
   [[nodiscard]] bool has_higher_promise(const ReplicaSession& session) const;
   [[nodiscard]] LogHeader make_state_header() const;
+  [[nodiscard]] std::string describe_census_wait() const;
 
   Context& context_;
   OwnCopy& own_copy_;
@@ -121,8 +139,10 @@ class CatchUp {
   Duration connect_timeout_;                   // Covers a failing connection attempt, and the next ones.
   TimePoint connect_deadline_ = kNever;        // Of the start, or of a recovery. kNever once it has passed.
   std::map<std::string, std::uint64_t> advertised_replicas_;
+  std::map<std::string, ReplicaNames> answered_neighbors_;
   RecoveryPoint recovery_point_;  // Set from a recovery until a majority has promised an epoch.
-  bool is_topology_loaded_;
+  TopologyKnowledge topology_knowledge_;
+  std::vector<std::string> unreachable_routers_;  // Those that the census waits for.
   bool has_repaired_own_copy_ = false;
   bool was_disk_outdated_ = false;
   std::uint64_t promised_epoch_at_start_ = own_copy_.get_stored_header().promised_epoch;

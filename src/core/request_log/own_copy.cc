@@ -69,6 +69,9 @@ void OwnCopy::record_accepted_replicas(std::vector<std::string> replicas) {
     replicas.clear();
   }
   if (header.accepted_replicas != replicas || header.has_accepted_empty_set != is_empty_set) {
+    if (replicas.empty() && !is_empty_set) {
+      withdrawal_epoch_ = header.position.epoch;
+    }
     header.accepted_replicas = std::move(replicas);
     header.has_accepted_empty_set = is_empty_set;
     storage_.write_changes(header);

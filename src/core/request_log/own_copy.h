@@ -40,6 +40,9 @@ class OwnCopy {
   [[nodiscard]] bool is_acceptance_synced() const {
     return is_synced() || unsynced_writes_.front().sequence > acceptance_sequence_;
   }
+  // The epoch of the state from which such a record was last removed, or 0. A disk from before that removal
+  // claims to have every entry of the epoch, so no further entry may be appended in it.
+  [[nodiscard]] std::uint64_t get_withdrawal_epoch() const { return withdrawal_epoch_; }
   // Writes `header` with the present content, including a staged state.
   void write_state(LogHeader header);
   // The indexes of `updates` increase, and exceed the header's.
@@ -68,6 +71,7 @@ class OwnCopy {
   LogChanges written_changes_;  // The result of `uncommitted_updates_`, and of some committed ones.
   std::deque<UnsyncedWrite> unsynced_writes_;
   std::uint64_t acceptance_sequence_ = 0;
+  std::uint64_t withdrawal_epoch_ = 0;
   std::uint64_t synced_index_ = 0;
   std::uint64_t commit_index_ = 0;
   Duration last_sync_duration_{};

@@ -18,9 +18,11 @@ Decoded<void> check_epoch(std::uint64_t epoch, const LogHeader& header) {
   return {};
 }
 
-// A configuration that keeps two of three replicas names enough copies without this.
+// A configuration that keeps two of three replicas names enough copies without this. One that is reverted to
+// a former only replica names none.
 bool is_advertised(const LogHeader& header) {
-  return header.has_state() && (header.replicas.size() <= 2 || !header.accepted_replicas.empty());
+  return header.has_state() &&
+         (header.replicas.size() <= 2 || header.has_had_single_replica || !header.accepted_replicas.empty());
 }
 
 }  // namespace
@@ -34,6 +36,14 @@ ReplicaHost::ReplicaHost(Context& context, const RouterSettings& settings, const
       hosted.copy = hosted.storage.load_copy(stored_state);
       notice_version_ += is_advertised(hosted.copy.header) ? 1 : 0;
     }
+  }
+}
+
+void ReplicaHost::reconfigure(const RouterSettings& settings) {
+  network_id_ = settings.network_id;
+  neighbors_.clear();
+  for (const LinkSettings& link : settings.links) {
+    neighbors_.insert(link.neighbor);
   }
 }
 
@@ -264,7 +274,10 @@ void ReplicaHost::defer_response(const Request& request, const wire::OwnerFrame&
                                                            : wire::ReplicaStatus::SYNCHRONIZATION_UNKNOWN);
     status.set_storage(is_storage_failing_ ? wire::ReplicaStatus::STORAGE_FAILING
                                            : wire::ReplicaStatus::STORAGE_WORKING);
-    status.set_has_only_links_to_owner(only_neighbor_ == request.owner);
+    status.set_has_only_links_to_owner(neighbors_.size() == 1 && neighbors_.contains(request.owner));
+    if (frame.hello().replicas_size() == 1) {
+      status.mutable_neighbors()->Assign(neighbors_.begin(), neighbors_.end());
+    }
     if (const auto& write_time = request.hosted.write_time) {
       status.set_write_age_us(std::max(context_.now.monotonic - *write_time, Duration(1)).count());
     }
@@ -323,11 +336,13 @@ void ReplicaHost::handle_replica_set_notice(const std::string& owner, std::strin
 
 void ReplicaHost::fill_notice(wire::ReplicaSetNotice& notice) const {
   for (const auto& [owner, hosted] : copies_) {
-    if (is_advertised(hosted.copy.header)) {
+    if (const LogHeader& header = hosted.copy.header; is_advertised(header)) {
       wire::HostedLog& log = *notice.add_hosted_logs();
       log.set_owner(owner);
-      log.set_generation(hosted.copy.header.generation);
-      log.set_replica_set_epoch(hosted.copy.header.replica_set_epoch);
+      log.set_generation(header.generation);
+      // An only replica can also be ahead of a copy from a later change, if that change was withdrawn.
+      log.set_replica_set_epoch(header.replicas.size() == 1 ? header.position.epoch
+                                                            : header.replica_set_epoch);
     }
   }
 }

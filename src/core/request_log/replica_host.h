@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "core/request_log/copy_storage.h"
 #include "core/request_log/state_transfer.h"
@@ -17,10 +18,7 @@ class ReplicaHost {
  public:
   ReplicaHost(Context& context, const RouterSettings& settings, const StoredState& stored_state);
 
-  void reconfigure(const RouterSettings& settings) {
-    network_id_ = settings.network_id;
-    only_neighbor_ = find_only_neighbor(settings);
-  }
+  void reconfigure(const RouterSettings& settings);
   void handle_connected(const std::string& owner);
   void handle_closed(const std::string& owner);
   // On an error the caller closes the session.
@@ -96,7 +94,7 @@ class ReplicaHost {
   Context& context_;
   std::string name_;
   std::string network_id_;
-  std::string only_neighbor_;
+  std::set<std::string> neighbors_;
   std::map<std::string, HostedCopy> copies_;       // By owner.
   std::map<std::string, Connection> connections_;  // By owner.
   std::map<RequestId, std::uint64_t> erasures_;    // The storage sequence that each waits for.

@@ -78,6 +78,9 @@ Decoded<void> ReplicaSession::handle_status(const wire::ReplicaStatus& message, 
   if (version < kMinLogProtocolVersion || version > kMaxLogProtocolVersion) {
     return tl::unexpected(fmt::format("protocol_version {} was not offered", version));
   }
+  if (!std::ranges::all_of(message.neighbors(), is_valid_name)) {
+    return tl::unexpected<std::string>("neighbors is not a list of router names");
+  }
   return decode_header(message.header(), version).map([&](LogHeader header) {
     connection_->protocol_version = version;
     connection_->refusal.clear();
@@ -85,7 +88,8 @@ Decoded<void> ReplicaSession::handle_status(const wire::ReplicaStatus& message, 
         .header = std::move(header),
         .is_caught_up = message.synchronization() == wire::ReplicaStatus::SYNCHRONIZATION_CAUGHT_UP,
         .is_storage_failing = message.storage() != wire::ReplicaStatus::STORAGE_WORKING,
-        .has_only_links_to_owner = message.has_only_links_to_owner()};
+        .has_only_links_to_owner = message.has_only_links_to_owner(),
+        .neighbors = {message.neighbors().begin(), message.neighbors().end()}};
     if (const std::uint64_t age_us = message.write_age_us(); age_us != 0 && age_us <= kMaxLogCounter) {
       connection_->status->earliest_write_time = send_time - Duration(age_us);
     }

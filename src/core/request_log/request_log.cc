@@ -230,6 +230,22 @@ void RequestLog::handle_topology_loaded() {
   owner_->get_catch_up().handle_topology_loaded();
 }
 
+bool RequestLog::needs_census() const {
+  return owner_->get_catch_up().needs_census();
+}
+
+const std::map<std::string, std::vector<std::string>>& RequestLog::get_answered_neighbors() const {
+  return owner_->get_catch_up().get_answered_neighbors();
+}
+
+void RequestLog::set_unreachable_routers(std::vector<std::string> routers) {
+  owner_->get_catch_up().set_unreachable_routers(std::move(routers));
+}
+
+void RequestLog::handle_census_completed() {
+  owner_->get_catch_up().handle_census_completed();
+}
+
 void RequestLog::flush() {
   append_due_hints();
   owner_->run_timers();

@@ -96,6 +96,14 @@ class RequestLog {
   // A start that finds no copy waits for handle_topology_loaded(), which follows the notices of all routers.
   [[nodiscard]] bool is_waiting_for_topology() const;
   void handle_topology_loaded();
+  // A start with one replica waits for handle_census_completed(), without a timeout. That call must follow
+  // the notices which all routers of the network have had at some time after this start.
+  [[nodiscard]] bool needs_census() const;
+  // The neighbors of each only replica that has answered since this start. It needs no notice.
+  [[nodiscard]] const std::map<std::string, std::vector<std::string>>& get_answered_neighbors() const;
+  // Names the routers that the census waits for, in the message of find_read_error().
+  void set_unreachable_routers(std::vector<std::string> routers);
+  void handle_census_completed();
 
   // Call once at the end of each slice, after the last append. It handles expired timers, and turns the
   // due appends into one storage write and one frame per replica. It never advances is_ready() or

@@ -44,6 +44,7 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
   ted.get_ledger_queries().set_adjacency_source(
       [this](LinkId link) { return link_state.is_adjacency_up(link); });
   ted.get_finder().set_reachability_source(std::bind_front(&LinkState::is_reachable, &link_state));
+  ted.get_topology_poll().set_record_source(std::bind_front(&LinkState::get_topology_body, &link_state));
   // A full disk keeps the log from becoming ready, but not from knowing the tunnels.
   forwarding.set_current_tunnels_check([this] {
     return log.has_read_quorum() && tunnels_digest && tunnels_digest == log.find_state_digest() &&

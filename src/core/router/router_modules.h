@@ -12,6 +12,7 @@
 #include "core/restoration/srlg_planning.h"
 #include "core/restoration/ted_transit_router.h"
 #include "core/router/liveness_sessions.h"
+#include "core/router/record_census.h"
 #include "core/router/repair_notices.h"
 #include "core/router/router.h"
 #include "core/router/scheduler.h"
@@ -102,6 +103,7 @@ struct Router::Modules {
       {context, settings, ledger, link_state, signaling, log, head_end, congestion, forwarding}};
   LivenessSessions liveness{context, link_state.get_adjacencies(), signaling.get_evidence()};
   RepairNotices repair_notices{context, ledger, link_state};
+  RecordCensus census{context, link_state, ted.get_topology_poll(), log};
 
   // The settings that wait until the request log has stored their replica set.
   std::optional<std::pair<RequestId, RouterSettings>> unsynced_reconfiguration;

@@ -77,11 +77,12 @@ void Router::Modules::add_tasks() {
                                       .trigger = TaskTrigger::kChange,
                                       .get_deadline = [this] { return link_state.get_flooding_deadline(); },
                                       .run = [this] { run_flooding(); }});
-  scheduler.add_task({.work_class = WorkClass::kRequest,
-                      .trigger = TaskTrigger::kChange,
-                      .is_deferrable = true,
-                      .get_deadline = [this] { return log.get_next_deadline(); },
-                      .run = [this] { flush_request_log(); }});
+  scheduler.add_task(
+      {.work_class = WorkClass::kRequest,
+       .trigger = TaskTrigger::kChange,
+       .is_deferrable = true,
+       .get_deadline = [this] { return std::min(log.get_next_deadline(), census.get_next_deadline()); },
+       .run = [this] { flush_request_log(); }});
 }
 
 TimePoint Router::Modules::get_liveness_deadline() {
@@ -167,6 +168,7 @@ void Router::Modules::flush_request_log() {
   if (log.is_waiting_for_topology() && has_all_records(link_state.get_graph())) {
     log.handle_topology_loaded();
   }
+  census.advance_census();
   drains.update_former_neighbors(link_state.get_generations());
   log.flush();
 }

@@ -43,6 +43,33 @@ class SingleReplica : public Scenario {
     EXPECT_TRUE(find_tunnel("a/video"));
   }
 
+  // Kills all routers, and starts all but `late_router`. Then that one is the only one with "a/video".
+  void expect_start_to_wait_for(const std::string& late_router, DiskChoice disk) {
+    for (const char* router : {"a", "b", "c", "d", "e"}) {
+      if (get_simulator().is_running(router)) {
+        apply_action(KillRouterAction{router});
+      }
+    }
+    for (const std::string router : {"a", "b", "c", "d", "e"}) {
+      if (router != late_router) {
+        apply_action(StartRouterAction{router, router == "a" ? disk : DiskChoice::kKept});
+      }
+    }
+    run_for(30s);
+    EXPECT_THAT(get_status("a").not_ready_reason,
+                testing::HasSubstr("waiting for routers " + late_router + ","));
+    apply_action(StartRouterAction{late_router});
+    expect_return_to({late_router});
+  }
+
+  void expect_return_to(const std::vector<std::string>& serving_replicas) {
+    run_for(4s);
+    EXPECT_THAT(get_status("a").not_ready_reason,
+                testing::HasSubstr("the configuration lacks replicas " + serving_replicas.front() + ","));
+    set_replicas(serving_replicas);
+    EXPECT_TRUE(find_tunnel("a/video"));
+  }
+
   void set_replicas(std::vector<std::string> replicas) {
     RouterSettings settings = get_simulator().get_settings("a");
     settings.replicas = std::move(replicas);
@@ -127,6 +154,107 @@ TEST_F(SingleReplica, StartWaitsForTheRecordOfTheOldReplicaWithoutATimeout) {
   run_for(4s);
   set_replicas({"b"});
   EXPECT_TRUE(find_tunnel("a/video"));
+}
+
+TEST_F(SingleReplica, OutdatedCopyOfAPairIsNoProof) {
+  apply_action(KillRouterAction{"b"});
+  set_replicas({"c"});
+  add_tunnel("a/video", video_spec);
+  set_replicas({"b"});
+  expect_start_to_wait_for("c", DiskChoice::kEmpty);
+}
+
+TEST_F(SingleReplica, OldDiskThatAgreesWithAFormerReplicaIsNoProof) {
+  set_replicas({"b"});
+  apply_action(SnapshotDiskAction{"a"});
+  apply_action(KillRouterAction{"b"});
+  set_replicas({"e"});
+  add_tunnel("a/video", video_spec);
+  set_replicas({"b"});
+  expect_start_to_wait_for("e", DiskChoice::kSnapshot);
+}
+
+TEST_F(SingleReplica, DiskFromWithinAWithdrawnChangeIsNoProof) {
+  set_replicas({"b"});
+  apply_action(KillRouterAction{"e"});
+  set_replicas({"e"});
+  apply_action(SnapshotDiskAction{"a"});
+  set_replicas({"b"});
+  add_tunnel("a/video", video_spec);
+  set_replicas({"e"});
+  expect_start_to_wait_for("b", DiskChoice::kSnapshot);
+}
+
+TEST_F(SingleReplica, RecordFromBeforeACutIsNoProof) {
+  cut_link("be");
+  set_replicas({"b"});
+  set_replicas({"e"});
+  add_tunnel("a/video", video_spec);
+  apply_action(KillRouterAction{"d"});
+  set_replicas({"d"});
+  apply_action(KillRouterAction{"a"});
+  apply_action(StartRouterAction{"d", DiskChoice::kEmpty});
+  run_for(2s);
+  apply_action(StartRouterAction{"a", DiskChoice::kEmpty});
+  run_for(30s);
+  EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("waiting for routers e,"));
+  repair_link("be");
+  expect_return_to({"e"});
+}
+
+TEST_F(SingleReplica, RecordOfAPausedRouterIsNoProofWhileItsLinksAreUp) {
+  set_replicas({"b"});
+  apply_action(PauseRouterAction{"e"});
+  restart_router("a");
+  run_for(5s);
+  EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("waiting for routers e,"));
+  apply_action(ResumeRouterAction{"e"});
+}
+
+TEST_F(SingleReplica, OnlyReplicaNeedsNoLinkIfItsNeighborsAreReachable) {
+  set_replicas({"b"});
+  set_replicas({"e"});
+  cut_link("be");
+  restart_router("a");
+  run_for(2s);
+  EXPECT_TRUE(get_status("a").is_ready);
+}
+
+TEST_F(SingleReplica, ThreeReplicasRefuteAConfigurationThatIsRevertedToTheFormerOnlyOne) {
+  set_replicas({"b"});
+  const RouterSettings old_settings = get_simulator().get_settings("a");
+  apply_action(SnapshotDiskAction{"a"});
+  get_network().partition_management_network({"b"});
+  cut_link("db");
+  run_for(30s);
+  set_replicas({"c"});
+  set_replicas({"c", "d", "e"});
+  add_tunnel("a/video", video_spec);
+  for (const char* router : {"a", "c", "d"}) {
+    apply_action(KillRouterAction{router});
+  }
+  get_network().partition_management_network({});
+  repair_link("db");
+  get_simulator().edit_settings(old_settings);
+  apply_action(StartRouterAction{"a", DiskChoice::kSnapshot});
+  apply_action(StartRouterAction{"c"});
+  apply_action(StartRouterAction{"d"});
+  expect_return_to({"c", "d", "e"});
+}
+
+TEST_F(SingleReplica, RecoveryBesideADeadRouterKeepsTheTunnelsOfAnIntactDisk) {
+  set_replicas({"b"});
+  add_tunnel("a/video", video_spec);
+  apply_action(KillRouterAction{"e"});
+  restart_router("a");
+  run_for(5s);
+  EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("waiting for routers e,"));
+  EXPECT_EQ(get_link("ac").reserved_mbps, video_spec.bandwidth_mbps);
+  allow_violations("raised the alarm log_recovery_forced");
+  EXPECT_EQ(get_outcome(run_command("a", RecoverRequestLog{})), "ok");
+  run_for(5s);
+  EXPECT_TRUE(find_tunnel("a/video"));
+  apply_action(StartRouterAction{"e"});
 }
 
 using TwoRouters = Scenario;

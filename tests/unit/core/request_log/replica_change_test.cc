@@ -248,6 +248,17 @@ TEST_F(RequestLogTest, DiskFromWithinAPendingReplacementOfTheOnlyReplicaLacksNoW
   EXPECT_EQ(get_write_error(), "");
 }
 
+TEST_F(RequestLogTest, WithdrawnReplacementOfTheOnlyReplicaEndsTheEpoch) {
+  EXPECT_EQ(change_replicas({"a", "b"}), "");
+  EXPECT_EQ(change_replicas({"a"}), "");
+  stop_node("d");
+  EXPECT_EQ(change_replicas({"d"}), "");
+  const std::uint64_t epoch = load_stored_copy(kOwner).header.position.epoch;
+  EXPECT_EQ(change_replicas({"a"}), "");
+  commit_entry("t1");
+  EXPECT_GT(load_stored_copy("a").header.position.epoch, epoch);
+}
+
 TEST_F(RequestLogTest, OnlyReplicaIsNotReplacedBySeveralWhileItWorks) {
   EXPECT_EQ(change_replicas({"a", "b"}), "");
   EXPECT_EQ(change_replicas({"a"}), "");

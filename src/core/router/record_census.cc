@@ -1,0 +1,57 @@
+#include "core/router/record_census.h"
+
+namespace pomona {
+
+// If no configured link leaves the reachable routers, they are the whole network. A poll then shows that each
+// of them has run since this router's start, and that its record is the one in the database.
+void RecordCensus::advance_census() {
+  constexpr Duration kCensusPollInterval = std::chrono::milliseconds(300);
+  if (!log_.needs_census()) {
+    next_poll_time_ = kNever;
+    return;
+  }
+  if (const std::pair versions(link_state_.get_graph().get_versions(), log_.get_answered_neighbors().size());
+      input_versions_ != versions) {
+    input_versions_ = versions;
+    std::vector<std::string> unreachable_routers = list_unreachable_neighbors();
+    is_network_reachable_ = unreachable_routers.empty();
+    log_.set_unreachable_routers(std::move(unreachable_routers));
+  }
+  const TimePoint now = context_.now.monotonic;
+  if (!is_network_reachable_) {
+    next_poll_time_ = kNever;
+  } else if (std::exchange(checked_result_count_, poll_.get_result_count()) != poll_.get_result_count() &&
+             poll_.are_records_confirmed(start_time_)) {
+    next_poll_time_ = kNever;
+    log_.handle_census_completed();
+  } else if (next_poll_time_ == kNever || next_poll_time_ <= now) {
+    next_poll_time_ = now + kCensusPollInterval;
+    poll_.request_poll(now);
+  }
+}
+
+std::vector<std::string> RecordCensus::list_unreachable_neighbors() {
+  const Graph& graph = link_state_.get_graph();
+  std::set<std::string> names;
+  for (NodeIndex node = 0; node < graph.get_nodes().size(); ++node) {
+    for (const EdgeIndex edge : graph.get_node(node).out_edges) {
+      if (const NodeIndex neighbor = graph.get_edge(edge).to;
+          link_state_.is_reachable(node) && !link_state_.is_reachable(neighbor)) {
+        names.emplace(graph.get_router_name(neighbor));
+      }
+    }
+  }
+  const auto is_reachable = [&](const std::string& name) {
+    return link_state_.is_reachable(graph.find_node(make_router_id(name)));
+  };
+  for (const auto& [replica, neighbors] : log_.get_answered_neighbors()) {
+    if (!is_reachable(replica)) {
+      std::ranges::remove_copy_if(neighbors, std::inserter(names, names.end()), is_reachable);
+    }
+  }
+  std::erase_if(names, [&](const std::string& name) { return log_.get_answered_neighbors().contains(name); });
+  context_.budget.charge(graph.get_nodes().size() * kNodeVisitUnits);
+  return {names.begin(), names.end()};
+}
+
+}  // namespace pomona

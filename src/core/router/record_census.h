@@ -1,0 +1,37 @@
+// Proves that the database has a current topology record of every router of the network, for a request log
+// that must know of every copy. See "Logs with one replica" in docs/protocol/saved-requests.md.
+#pragma once
+
+#include "core/feedback/topology_poll.h"
+#include "core/link_state/link_state.h"
+#include "core/request_log/request_log.h"
+
+namespace pomona {
+
+class RecordCensus {
+ public:
+  RecordCensus(Context& context, LinkState& link_state, TopologyPoll& poll, RequestLog& log)
+      : context_(context), link_state_(link_state), poll_(poll), log_(log) {}
+
+  // Requires that the log has handled the notices of all records in the database.
+  void advance_census();
+  [[nodiscard]] TimePoint get_next_deadline() const { return next_poll_time_; }
+
+ private:
+  // Returns the routers that neither are reachable nor have answered as a replica, although they have a
+  // configured link to such a router.
+  [[nodiscard]] std::vector<std::string> list_unreachable_neighbors();
+
+  Context& context_;
+  LinkState& link_state_;
+  TopologyPoll& poll_;
+  RequestLog& log_;
+  const TimePoint start_time_ = context_.now.monotonic;
+  // The graph's versions, and the number of answered replicas, for which `is_network_reachable_` holds.
+  std::optional<std::pair<GraphVersions, std::size_t>> input_versions_;
+  bool is_network_reachable_ = false;
+  std::uint64_t checked_result_count_ = 0;
+  TimePoint next_poll_time_ = kNever;
+};
+
+}  // namespace pomona
