@@ -15,8 +15,9 @@ namespace pomona {
 inline constexpr Duration kInitialResponseTimeout = std::chrono::seconds(3);
 inline constexpr Duration kMaxResponseTimeout = std::chrono::seconds(48);
 
-// An idle session sends a probe this often, because TCP does not detect a process that hangs.
-inline constexpr Duration kProbeInterval = std::chrono::seconds(20);
+// An idle session sends a probe this often, because TCP does not detect a process that hangs. With the
+// response timeout, it bounds the time for which the status shows such a replica as caught up.
+inline constexpr Duration kProbeInterval = std::chrono::seconds(10);
 // A session that its replica has refused repeats its hello this often.
 inline constexpr Duration kHelloInterval = std::chrono::seconds(5);
 

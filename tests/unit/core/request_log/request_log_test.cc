@@ -347,6 +347,14 @@ TEST_F(RequestLogTest, OwnerWithoutQuorumKnowsWhichEntriesWereCommitted) {
   EXPECT_EQ(get_owner().get_known_commit_index(), commit_index);
 }
 
+TEST_F(RequestLogTest, IdleOwnerDetectsPausedReplicasWithin13Seconds) {
+  for (const char* name : {"a", "b", "c"}) {
+    get_node(name).is_paused = true;
+  }
+  run_for(std::chrono::seconds(13));
+  EXPECT_THAT(get_owner_status().replicas, testing::Each(Field(&ReplicaView::is_caught_up, false)));
+}
+
 TEST_F(RequestLogTest, PausedReplicaOfAnIdleOwnerStopsCountingAsCaughtUp) {
   get_node("c").is_paused = true;
   advance_time(kProbeInterval);
