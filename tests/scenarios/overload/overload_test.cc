@@ -170,6 +170,11 @@ TEST_F(OverloadTest, SustainedOverloadPostponesTheReoptimizationAfterARepairBeyo
   const LinkNames detour = get_path("a/t");
   run_with_late_routers(12s);
   repair_link("ab");
+  // A simulated handshake fails if it ends during a pause, so the link returns at a random time.
+  for (int cycle = 0; cycle < 3000 && !get_link("ab").is_up; ++cycle) {
+    run_with_late_routers(21ms);
+  }
+  ASSERT_TRUE(get_link("ab").is_up);
   run_with_late_routers(10s);
   EXPECT_FALSE(get_status("a").has_pending_moves);
   run_for(10s);
