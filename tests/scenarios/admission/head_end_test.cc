@@ -459,15 +459,16 @@ TEST_F(GroupCommit, WaitForAStalledSetupIsBounded) {
 TEST_F(GroupCommit, FullGroupDoesNotWait) {
   apply_action(PauseRouterAction{"c"});
   std::vector<PendingReply> replies;
-  replies.reserve(600);
-  for (int index = 0; index < 600; ++index) {
+  replies.reserve(1200);
+  for (int index = 0; index < 1200; ++index) {
     replies.push_back(submit_put("a/t" + std::to_string(index),
                                  {.tail_end = index % 2 == 0 ? "b" : "c", .bandwidth_mbps = 1}));
   }
   run_for(100ms);
 
+  // Of the 600 requests to "b", only a group of under 512 entries may wait. Each request has at least two.
   EXPECT_GE(std::ranges::count_if(replies, [](const PendingReply& reply) { return reply->has_value(); }),
-            256);
+            600 - (511 / 2));
   apply_action(ResumeRouterAction{"c"});
 }
 
