@@ -29,8 +29,24 @@ The clock's state is committed with the rows that it moves. In 0.3.0 it was only
 - My first rule let any backward step shrink an old gap that was long enough. The gap before the file's creation always is, so a wrong step of 30 days moved all history, and its return made 30 days unknown. Now the step must explain most of the gap.
 - My test assumed that a simulated restart keeps the monotonic clock. Each is a new boot.
 
+## Times from outside the file
+
+Three bugs had one cause. Change records and the gaps of other routers' switches had bare wall-clock times, which were converted again at each replay, with whatever offset held then.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the replayed changes in their order | Ends a deleted tunnel, but with a wrong duration. Kept for the records of 0.3.0 |
+| Infer the steps from a monotonic time alone | A reboot with a longer uptime looks like a step. Not built |
+| Store the monotonic clock's identity and reading with each change | **Chosen.** 11 bytes. The file's own offset dates the changes that a crash has lost. Without the file, a boot's changes get its latest offset that fits between the boots around it |
+
+A switch's gap is converted once, when the head-end first sees it, and then moves with the head-end's steps.
+
+The comparison now writes under wrong clocks, and allows no early start before a crash. It found two mistakes in the first version of the fix:
+
+- A change that the file already had, made 20 s ahead, still counted as the last record before a boot. The gap was then too short for the next correction, and all history read early for good.
+- The unknown seconds before a crash lay inside the gap, so a clock that briefly stepped back squeezed them to nothing. The gap now starts where they end.
+
 ## What it cannot do
 
-A clock that goes wrong within an hour after a boot, and is corrected only after the next boot, cannot be told from two corrections. The test leaves that out, and makes no write while the clock is wrong, since a change record keeps the time that the clock showed.
-
-The test allows an outage to start early by the documented 1.9 s, or 5 s before a crash. Calling that time unknown would give every crash unknown time, and was not tried.
+A clock that goes wrong within an hour after a boot, and is corrected only after the next boot, cannot be told from two corrections. The test leaves that out.
+After the loss of the file, nothing tells which of a boot's clocks was right, so the seeds that lose it make no write under a wrong clock.

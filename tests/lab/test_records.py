@@ -74,7 +74,10 @@ def test_an_outage_outlasts_a_restart_and_the_deletion_and_each_filter_finds_it(
     assert [row["tunnel_count"] for row in lab.run_json("outages", "--by-failure")["failures"]] == [1, 1]
 
     [video] = read_availability(lab, "1h", "--customer", FORMULA)
-    assert (video["outage_count"], video["unknown_us"], video["deleted"]) == (2, 0, True)
+    assert (video["outage_count"], video["deleted"]) == (2, True)
+    [period] = lab.run_json("outages", "video")["unknown_tunnel_periods"]
+    assert period["end_unix_us"] == list_outages(lab, "video")[1]["start_unix_us"]
+    assert video["unknown_us"] == period["end_unix_us"] - period["start_unix_us"] < 5_000_000
     assert video["downtime_us"] == sum(row["duration_us"] for row in list_outages(lab, "r0/video"))
     table = lab.run("availability", "--month", time.strftime("%Y-%m", time.gmtime()), "--csv").stdout
     rows = {row["name"]: row for row in csv.DictReader(io.StringIO(table))}
@@ -84,15 +87,30 @@ def test_an_outage_outlasts_a_restart_and_the_deletion_and_each_filter_finds_it(
     assert "'" + FORMULA in lab.run("outages", "--csv").stdout
 
 
-def test_a_crash_directly_after_a_cut_leaves_no_uptime_and_starts_at_most_5_s_early(lab):
+def test_a_crash_directly_after_a_cut_leaves_no_uptime_and_does_not_start_early(lab):
     time.sleep(6)
     cut_time_us, _ = cut_duct(lab)
     crash_time_us = read_time_us()
     restart_router(lab, "r0")
-    outages = list_outages(lab, "r0/video")
-    assert crash_time_us - 5_000_000 < outages[0]["start_unix_us"] < crash_time_us
-    assert outages[0]["start_unix_us"] < cut_time_us or outages[0]["cause"] == "link_failure"
+    document = lab.run_json("outages", "r0/video")
+    outages, periods = document["outages"], document["unknown_tunnel_periods"]
+    first_start_us = min(row["start_unix_us"] for row in outages + periods)
+    assert crash_time_us - 5_000_000 < first_start_us < crash_time_us
+    assert first_start_us < cut_time_us or outages[0]["cause"] == "link_failure"
     assert outages[-1]["cause"] == "head_end_down" and outages[-1]["end_unix_us"] > crash_time_us
+    assert outages[-1]["start_unix_us"] > crash_time_us - 500_000
+    [video] = read_availability(lab, crash_time_us, "r0/video")
+    assert video["downtime_us"] + video["unknown_us"] == outages[-1]["end_unix_us"] - crash_time_us
+
+
+def test_rebuilt_network_has_an_unknown_past(lab, create_lab, tmp_path):
+    since_us = read_time_us() - 60_000_000
+    lab.run("export", tmp_path / "backup")
+    new_lab = create_lab(make_ring())
+    restore_time_us = read_time_us()
+    new_lab.run("apply", tmp_path / "backup")
+    rows = read_availability(new_lab, since_us)
+    assert [row["unknown_us"] >= restore_time_us - since_us for row in rows] == [True, True]
 
 
 def test_a_pause_is_stored_only_once_its_losses_are_listed(lab):

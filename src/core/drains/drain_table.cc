@@ -99,7 +99,9 @@ std::uint64_t DrainTable::append_drain(const SetDrain& command, std::optional<st
                       get_state(was_drained),
                       get_state(command.is_drained),
                       get_enum_name(drain.kind),
-                      command.reason};
+                      command.reason,
+                      context_.clock_id,
+                      context_.now.monotonic};
   log_.append(make_note_key(drain),
               value ? std::optional(encode_change(change, context_.now.wall)) : std::nullopt);
   return log_.append_change(make_key(drain), std::move(value), change);

@@ -32,7 +32,7 @@ void ForwardingTable::start_publishing() {
   }
   for (const auto& [id, tunnel] : tunnels_.get_all()) {
     // A gap that is advertised later may have begun before a restart.
-    record_route(id, {context_.now.monotonic, std::min(tunnel->path_changed, context_.now.wall)});
+    record_route(id, std::min(tunnel->path_changed, context_.now.wall));
     update_tunnel_entry(id);
   }
   tunnels_.start_recording_changes();
@@ -55,12 +55,14 @@ ForwardingView ForwardingTable::get_view() {
 void ForwardingTable::export_state(wire::Handover& handover) const {
   handover.set_is_table_published(is_publishing_);
   switch_monitor_.export_state(handover);
+  unverified_time_.export_state(handover);
 }
 
 // The previous process had caught up. Resvs may wait for the forwarder before it has read the table again.
 void ForwardingTable::import_state(const wire::Handover& handover) {
   has_current_prefixes_ = true;
   switch_monitor_.import_state(handover);
+  unverified_time_.import_state(handover);
   label_range_.handle_import();
   label_range_.update_stored_end();
   if (handover.is_table_published()) {
@@ -228,15 +230,15 @@ bool ForwardingTable::update_tunnel_entry(TunnelId id) {
                          std::tie(entry->out_link, entry->out_label) !=
                              std::tie(old_entry->second.out_link, old_entry->second.out_label);
   update_entry(tunnel_entries_, id, std::move(entry));
-  record_route(id, context_.now);
+  record_route(id, context_.now.wall);
   return has_moved;
 }
 
-void ForwardingTable::record_route(TunnelId id, Instant time) {
+void ForwardingTable::record_route(TunnelId id, UnixTime start) {
   if (const Tunnel* tunnel = tunnels_.find(id); tunnel != nullptr && tunnel->is_up()) {
-    unverified_time_.record_route(id, tunnel->name, tunnel->active->route, time);
+    unverified_time_.record_route(id, tunnel->name, tunnel->active->route, start);
   } else {
-    unverified_time_.record_route(id, {}, {}, time);
+    unverified_time_.record_route(id, {}, {}, start);
   }
 }
 

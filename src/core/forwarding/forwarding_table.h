@@ -61,7 +61,7 @@ class ForwardingTable {
   bool update_label_entry(Label label);
   // Returns whether the tunnel's packets have moved from one path to another.
   bool update_tunnel_entry(TunnelId id);
-  void record_route(TunnelId id, Instant time);
+  void record_route(TunnelId id, UnixTime start);
   [[nodiscard]] TimePoint get_release_time() const;
   [[nodiscard]] std::optional<ForwardingEntry> make_label_entry(Label label) const;
   [[nodiscard]] std::optional<ForwardingEntry> make_tunnel_entry(TunnelId id) const;
@@ -81,7 +81,7 @@ class ForwardingTable {
   TunnelTable& tunnels_;
   LabelRange label_range_;
   SwitchMonitor switch_monitor_;
-  UnverifiedTimeRecorder unverified_time_;
+  UnverifiedTimeRecorder unverified_time_{context_};
 
   bool is_publishing_ = false;
   std::function<bool()> has_current_tunnels_;

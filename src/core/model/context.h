@@ -19,6 +19,7 @@ struct Context {
   std::mt19937_64 random;
   Output output;
   std::uint64_t last_storage_sequence = 0;
+  std::uint32_t clock_id = 0;  // Equal for the processes whose monotonic clocks are, or 0 if unknown.
   std::function<bool(RequestId)> is_request_abandoned = [](RequestId /*request*/) { return false; };
 
   // Queues one atomic write. Returns the sequence that Router::handle_storage_synced later reports.

@@ -10,12 +10,30 @@ namespace pomona {
 // A smaller change of the offset between the clocks may be a preemption between their readings.
 inline constexpr Duration kMinClockStep = std::chrono::seconds(1);
 
+inline Duration get_clock_offset(Instant time) {
+  return time.wall.time_since_epoch() - time.monotonic.time_since_epoch();
+}
+
+// The time of a change record.
+struct ChangeTime {
+  UnixTime wall;               // Without the steps of the clock between the changes of one `clock_id`.
+  std::uint32_t clock_id = 0;  // Of `monotonic`, or 0 if the record has no such time.
+  TimePoint monotonic;
+
+  // Returns the time on a wall clock that is `offset` ahead of the monotonic one.
+  [[nodiscard]] UnixTime apply_offset(Duration offset) const {
+    const UnixTime time(monotonic.time_since_epoch() + offset);
+    return std::chrono::abs(time - wall) < kMinClockStep ? wall : time;
+  }
+};
+
 // A tunnel's existence or customer has changed.
 struct TunnelPeriodUpdate {
   enum class Kind : std::uint8_t {
     kLoaded,   // It existed before the session.
     kStarted,  // It is new, or has a new customer.
     kEnded,
+    kRestored,  // Like kStarted, from a backup. So it has existed before, perhaps in another network.
   };
 
   Kind kind = Kind::kStarted;
@@ -23,6 +41,15 @@ struct TunnelPeriodUpdate {
   std::string customer;
   UnixTime time;
   UnixTime uncorrected_time;  // As the clock showed it then, and so comparable with the change records.
+};
+
+// A TunnelPeriodUpdate that is derived from a change record.
+struct SavedPeriod {
+  TunnelPeriodUpdate::Kind kind = TunnelPeriodUpdate::Kind::kStarted;
+  std::string name;
+  std::string customer;
+  ChangeTime time;
+  UnixTime uncorrected_time = time.wall;
 };
 
 // Replaces the earlier updates of the same `number`.
@@ -63,13 +90,17 @@ struct OutageSession {
   UnixTime start;
   // Records from before the session were lost. Otherwise the router did not run since its last record.
   bool follows_gap = false;
-  UnixTime last_activity_time;  // Before `start`: a neighbor heard the router, or the router saved a change.
-  std::vector<TunnelPeriodUpdate> saved_periods;  // From the change records, oldest first.
+  UnixTime last_activity_time;             // Before `start`: a neighbor heard the router, and then lost it.
+  std::vector<SavedPeriod> saved_periods;  // Oldest first.
+  // Like `last_activity_time`, but after the present. So the own clock is behind, or a neighbor's is ahead.
+  UnixTime future_activity_time;
+  ChangeTime last_change_time;  // Before `start`.
 };
 
 // A pass is a run of batches that hands over everything that was known at its first one.
 struct OutageBatch {
   Instant now;
+  std::uint32_t clock_id = 0;            // See Context.
   std::optional<OutageSession> session;  // In the first batch of one.
   std::vector<TunnelPeriodUpdate> periods;
   std::vector<OutageUpdate> outages;

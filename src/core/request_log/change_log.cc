@@ -33,6 +33,12 @@ void fill_change(wire::SavedChange& message, const Change& change, UnixTime time
   }
   message.set_drain_kind(std::string(change.drain_kind));
   message.set_reason(std::string(change.reason));
+  if (change.clock_id != 0) {
+    message.set_clock_id(change.clock_id);
+    message.set_monotonic_time_ms(
+        std::chrono::floor<std::chrono::milliseconds>(change.monotonic_time.time_since_epoch()).count());
+  }
+  message.set_is_restore(change.is_restore);
 }
 
 }  // namespace

@@ -19,6 +19,9 @@ struct Change {
   std::optional<std::string_view> after;
   std::string_view drain_kind;
   std::string_view reason;
+  std::uint32_t clock_id = 0;
+  TimePoint monotonic_time;
+  bool is_restore = false;
 };
 
 std::string encode_change(const Change& change, UnixTime time);

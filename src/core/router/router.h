@@ -98,6 +98,8 @@ class Router {
   // soon.
   void start_label_quarantine();
   [[nodiscard]] StatusView get_status();
+  // Identifies the monotonic clock in the change records. It is the `clock_id` of the OutageStore.
+  void set_clock_id(std::uint64_t clock_id);
   // These two fail like the tunnel queries. See OutageRecorder.
   [[nodiscard]] tl::expected<OutageBatch, CommandError> take_outage_batch(bool restarts_session);
   [[nodiscard]] tl::expected<ChangeSegments, CommandError> get_change_segments() const;

@@ -3,6 +3,10 @@
 
 namespace pomona {
 
+void Router::set_clock_id(std::uint64_t clock_id) {
+  modules_->context.clock_id = static_cast<std::uint32_t>(clock_id);
+}
+
 tl::expected<OutageBatch, CommandError> Router::take_outage_batch(bool restarts_session) {
   modules_->report_evidence();
   if (auto error = modules_->find_read_error()) {

@@ -136,6 +136,14 @@ void OutageRecorder::record_period(TrackedTunnel& tracked, const Tunnel& tunnel,
   }
 }
 
+void OutageRecorder::record_restore(const Tunnel& tunnel) {
+  using Kind = TunnelPeriodUpdate::Kind;
+  if (!periods_.empty() && periods_.back().update.kind == Kind::kStarted &&
+      periods_.back().update.name == tunnel.name) {
+    periods_.back().update.kind = Kind::kRestored;
+  }
+}
+
 OutageRecorder::PendingOutage& OutageRecorder::add_outage(TrackedTunnel& tracked, const Tunnel& tunnel) {
   ++last_number_;
   return outages_
@@ -220,7 +228,7 @@ void OutageRecorder::restart_session() {
 }
 
 OutageBatch OutageRecorder::take_batch(const OutageSources& sources) {
-  OutageBatch batch{.now = context_.now};
+  OutageBatch batch{.now = context_.now, .clock_id = context_.clock_id};
   for (const LinkSettings& link : settings_.links) {
     batch.neighbors.insert(link.neighbor);
   }
@@ -228,7 +236,9 @@ OutageBatch OutageRecorder::take_batch(const OutageSources& sources) {
   if (const auto session = std::exchange(new_session_, std::nullopt)) {
     const UnixTime start = correct_wall_time(session->update.start, session->time);
     batch.session = {start, session->update.follows_gap || sources.was_disk_outdated,
-                     find_last_activity_time(start, records)};
+                     find_last_activity_time({UnixTime(), start}, records)};
+    batch.session->future_activity_time =
+        find_last_activity_time({context_.now.wall, UnixTime::max()}, records);
   }
   if (pass_period_count_ + pass_outage_count_ == 0) {
     pass_period_count_ = periods_.size();
@@ -261,7 +271,7 @@ UnixTime OutageRecorder::correct_wall_time(UnixTime wall, TimePoint time) const 
   return std::chrono::abs(corrected - wall) < kMinClockStep ? wall : corrected;
 }
 
-UnixTime OutageRecorder::find_last_activity_time(UnixTime start, RecordCache& records) const {
+UnixTime OutageRecorder::find_last_activity_time(UnixInterval interval, RecordCache& records) const {
   const Graph& graph = ted_.get_graph();
   UnixTime last_time;
   if (ted_.get_own_node() == kNoNode) {
@@ -270,7 +280,8 @@ UnixTime OutageRecorder::find_last_activity_time(UnixTime start, RecordCache& re
   for (const EdgeIndex edge : graph.get_node(ted_.get_own_node()).out_edges) {
     for (const wire::LinkLoss& loss : records.get_record(graph.get_edge(edge).to).link_losses()) {
       if (const UnixTime time = decode_loss_times(loss).start;
-          LinkId{loss.link()} == graph.get_details(edge).link && time < start) {
+          LinkId{loss.link()} == graph.get_details(edge).link && time >= interval.start &&
+          time < interval.end) {
         last_time = std::max(last_time, time);
       }
     }
@@ -286,8 +297,12 @@ void OutageRecorder::append_update(std::uint64_t number, RecordCache& records, O
     update.is_settled = get_now() >= outage.detection_time + kOutageSettlingTime || update.is_withdrawn;
     if (update.cause != ChangeCause::kStart) {
       locate_failure(outage, records);
-      unknown_start =
-          update.is_settled && !update.is_withdrawn ? find_unknown_start(outage, records) : kNever;
+      if (update.is_settled && !update.is_withdrawn) {
+        unknown_start = find_unknown_start(outage, records);
+        if (const TimePoint certain_start = find_certain_start(outage); certain_start > outage.start) {
+          unknown_start = std::min(unknown_start, std::exchange(outage.start, certain_start));
+        }
+      }
     } else if (update.is_settled && !update.end) {
       // The crash may have lost the outage of a failure, or the head-end may have missed that failure.
       add_down_links(outage, records, update);
@@ -348,6 +363,15 @@ TimePoint OutageRecorder::find_unknown_start(const PendingOutage& outage, Record
                  std::ranges::any_of(ted_.resolve_route(table_.get_own_id(), outage.route), is_hidden)
              ? evidence_time
              : kNever;
+}
+
+TimePoint OutageRecorder::find_certain_start(const PendingOutage& outage) {
+  if (outage.is_suspected || outage.update.precedes_session || !is_failure_cause(outage.update.cause)) {
+    return outage.start;
+  }
+  // A head-end that was paused detects the expiry of its evidence late.
+  return std::max(outage.start, std::min({outage.link_failure_time, outage.detection_time,
+                                          outage.evidence_time + kMaxEvidenceAge}));
 }
 
 bool OutageRecorder::match_losses(PendingOutage& outage, EdgeIndex edge, TimePoint earliest_detection,

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "core/model/outage_batch.h"
+#include "core/model/records.h"
 #include "core/tunnels/head_end_part.h"
 
 namespace pomona {
@@ -23,6 +24,9 @@ class OutageRecorder : HeadEndPart {
 
   // `tunnel` has just made `transition`.
   void record_transition(const Tunnel& tunnel, const TunnelTransition& transition);
+
+  // The latest transition has created `tunnel` from a backup.
+  void record_restore(const Tunnel& tunnel);
 
   // Returns the next batch of the running pass, or the first of a new one.
   [[nodiscard]] OutageBatch take_batch(const OutageSources& sources);
@@ -81,8 +85,10 @@ class OutageRecorder : HeadEndPart {
   void add_down_links(const PendingOutage& outage, RecordCache& records, OutageUpdate& update) const;
   // Returns since when the path may have been broken before the stored outage, or kNever.
   [[nodiscard]] TimePoint find_unknown_start(const PendingOutage& outage, RecordCache& records) const;
-  // Returns when a neighbor last heard this router before `start`, as far as its losses tell.
-  [[nodiscard]] UnixTime find_last_activity_time(UnixTime start, RecordCache& records) const;
+  // Returns since when an outage that no report has dated is certain, or else its start.
+  [[nodiscard]] static TimePoint find_certain_start(const PendingOutage& outage);
+  // Returns when a neighbor last heard this router within `interval`, as far as its losses tell.
+  [[nodiscard]] UnixTime find_last_activity_time(UnixInterval interval, RecordCache& records) const;
   // Returns what the wall clock, as it is now, would have shown at `time`, when it showed `wall`.
   [[nodiscard]] UnixTime correct_wall_time(UnixTime wall, TimePoint time) const;
   void append_update(std::uint64_t number, RecordCache& records, OutageBatch& batch);

@@ -398,7 +398,10 @@ void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel, Du
   Change change{
       .user = std::visit([](const auto& write) -> std::string_view { return write.user; }, operation.write),
       .name = tunnel.name,
-      .reason = operation.revision ? "reverted, because the new path was lost" : ""};
+      .reason = operation.revision ? "reverted, because the new path was lost" : "",
+      .clock_id = context_.clock_id,
+      .monotonic_time = get_now(),
+      .is_restore = operation.restore && operation.demand && !tunnel.saved};
   if (const auto previous = log_.get_entries().find(key); previous != log_.get_entries().end()) {
     change.before = previous->second.value;
   }
@@ -455,6 +458,9 @@ void RequestHandler::apply_change(TunnelId id) {
                                   std::move(*operation.failure)});
   }
   if (operation.restore) {
+    if (is_creation) {
+      lifecycle_.get_outages().record_restore(tunnel);
+    }
     start_return_to_standby_path(tunnel, *operation.restore);
   }
   finish_operation(id, TunnelResult{table_.make_view(tunnel, false), is_creation,

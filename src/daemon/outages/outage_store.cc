@@ -236,8 +236,18 @@ void OutageStore::write_period(const TunnelPeriodUpdate& period) {
   run_sql("UPDATE tunnels SET end = max(start, ?) WHERE name = ? AND end = ?",
           {inherited && !is_loaded ? to_unix_us(session_->down_since) : start, period.name, kOpenEnd});
   if (period.kind != Kind::kEnded) {
-    run_sql("INSERT INTO tunnels VALUES (NULL, ?, ?, ?, ?)", {period.name, period.customer, start, kOpenEnd});
+    insert_period(period.kind, period.name, period.customer, from_unix_us(start));
   }
+}
+
+void OutageStore::insert_period(TunnelPeriodUpdate::Kind kind, const std::string& name,
+                                const std::string& customer, UnixTime start) {
+  // The records of the tunnel's time before its backup are lost, and with them the time of its creation.
+  if (kind == TunnelPeriodUpdate::Kind::kRestored &&
+      query_integer("SELECT 1 FROM tunnels WHERE name = ?", {name}) == 0) {
+    write_unverified_period({.name = name, .end = std::exchange(start, UnixTime())});
+  }
+  run_sql("INSERT INTO tunnels VALUES (NULL, ?, ?, ?, ?)", {name, customer, to_unix_us(start), kOpenEnd});
 }
 
 void OutageStore::write_outage(const OutageUpdate& update) {
@@ -336,6 +346,11 @@ OutageStore::OpenOutage OutageStore::insert_outage(const OutageUpdate& update) {
                                              {update.name, limit})),
                   from_unix_us(query_integer("SELECT max(start) FROM tunnels WHERE name = ? AND start <= ?",
                                              {update.name, limit}))});
+    if (const UnixTime stop_time = std::min(session_->stop_time, from_unix_us(limit));
+        outage.start < stop_time) {
+      write_unverified_period({.name = update.name, .start = outage.start, .end = stop_time});
+      outage.start = stop_time;
+    }
   }
   outage.id = insert_outage_row(update, outage.start);
   return outage;

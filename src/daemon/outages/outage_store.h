@@ -39,6 +39,7 @@ class OutageStore {
   void write_presence(Instant now);
   // The next batch checks the whole file first.
   void schedule_integrity_check() { needs_integrity_check_ = true; }
+  [[nodiscard]] std::uint64_t get_clock_id() const { return clock_id_; }
   [[nodiscard]] const OutageTotals& get_totals() const { return totals_; }
 
  private:
@@ -59,7 +60,8 @@ class OutageStore {
 
   struct Session {
     UnixTime loaded_since;  // The start of the period of a loaded tunnel that the file lacks.
-    UnixTime down_since;    // The start of the outages that precede the session.
+    UnixTime down_since;    // Up to it, the earlier sessions have recorded each tunnel's state.
+    UnixTime stop_time;     // From then on, the router certainly did not run. The time between is unknown.
     std::map<std::string, InheritedPeriod> inherited_periods;
     std::set<std::string> replayed_names;            // Of the tunnels whose change records the file lacked.
     std::optional<std::set<std::string>> neighbors;  // As stored.
@@ -82,13 +84,24 @@ class OutageStore {
   // Sets `heartbeat_` and `clock_`. Returns whether the heartbeat belongs to the file.
   bool load_progress();
   void start_session(const OutageSession& session, Instant now);
+  // Returns the time of a change record on the file's scale, as load_progress has left it. Returns nullopt
+  // for a change since the machine's start, unless the file has followed that start.
+  [[nodiscard]] std::optional<UnixTime> date_change(const ChangeTime& time) const;
+  // Returns a time at which the previous process had stopped, on the same scale. Unless a neighbor has
+  // reported it, it precedes the session.
+  [[nodiscard]] UnixTime find_stop_time(const OutageSession& session, Duration clock_step) const;
   // Returns the latest time that the file has or will get from before the machine's start.
   UnixTime find_last_record_time(const OutageSession& session);
+  // Follows the start of the machine, if there was one. Returns `session` with the changes on the file's
+  // scale.
+  OutageSession follow_boot(OutageSession session, Instant now);
   // Returns those of `periods` that follow the last one which the file has.
-  std::span<const TunnelPeriodUpdate> skip_stored_periods(std::span<const TunnelPeriodUpdate> periods);
+  std::span<const SavedPeriod> skip_stored_periods(std::span<const SavedPeriod> periods);
   void write_last_change(const std::string& name, UnixTime uncorrected_time);
-  // `lead` is the clock's at the time of the change.
-  void replay_saved_period(Duration lead, const TunnelPeriodUpdate& period);
+  void replay_saved_period(const SavedPeriod& period);
+  // Adds the open row of a tunnel that has been in service since `start`, or was restored then.
+  void insert_period(TunnelPeriodUpdate::Kind kind, const std::string& name, const std::string& customer,
+                     UnixTime start);
   void add_unknown_period(UnixTime start, UnixTime end);
   [[nodiscard]] Duration measure_clock_step(Instant now) const;
   void follow_clock(Instant now);

@@ -7,13 +7,14 @@
 namespace pomona {
 namespace {
 
-// A running router's heartbeat is at most 5 s old. The rest is for the offset of a neighbor's clock.
-constexpr Duration kMaxActivityAfterHeartbeat = std::chrono::milliseconds(5500);
+constexpr Duration kMaxHeartbeatInterval = std::chrono::seconds(5);  // Of a running router.
+// The rest is for the offset of a neighbor's clock.
+constexpr Duration kMaxActivityAfterHeartbeat = kMaxHeartbeatInterval + std::chrono::milliseconds(500);
 // A change record has the time of its write's start, which precedes the commit by less than this.
 constexpr Duration kMaxCommitDelay = std::chrono::minutes(1);
 
 std::int64_t get_clock_offset_us(Instant now) {
-  return to_unix_us(now.wall) - now.monotonic.time_since_epoch().count();
+  return get_clock_offset(now).count();
 }
 
 }  // namespace
@@ -70,6 +71,28 @@ bool OutageStore::load_progress() {
   return has_heartbeat;
 }
 
+std::optional<UnixTime> OutageStore::date_change(const ChangeTime& time) const {
+  if (time.clock_id != 0 && time.clock_id == static_cast<std::uint32_t>(heartbeat_.clock_id)) {
+    return time.apply_offset(Duration(heartbeat_.clock_offset_us)) + clock_.lead;
+  }
+  const bool follows_boot = time.clock_id != 0 && time.clock_id == static_cast<std::uint32_t>(clock_id_);
+  return follows_boot ? std::nullopt : std::optional(time.wall + clock_.lead);
+}
+
+UnixTime OutageStore::find_stop_time(const OutageSession& session, Duration clock_step) const {
+  const UnixTime heartbeat_time =
+      from_unix_us(std::max(heartbeat_.recorded_until_unix_us, heartbeat_.alive_until_unix_us));
+  for (const UnixTime wall : {session.future_activity_time, session.last_activity_time}) {
+    if (const UnixTime time = wall + clock_.lead;
+        time >= heartbeat_time && time <= heartbeat_time + kMaxActivityAfterHeartbeat) {
+      return time;
+    }
+  }
+  // Only the missing next heartbeat shows that it has stopped.
+  return std::min(heartbeat_time + kMaxHeartbeatInterval,
+                  session.start - clock_step + clock_.lead - Duration(1));
+}
+
 UnixTime OutageStore::find_last_record_time(const OutageSession& session) {
   const UnixTime recorded_until = from_unix_us(heartbeat_.recorded_until_unix_us);
   // A later time comes from a wrong clock.
@@ -82,28 +105,56 @@ UnixTime OutageStore::find_last_record_time(const OutageSession& session) {
     last_time = time < limit ? std::max(last_time, time) : last_time;
   };
   add_time(from_unix_us(heartbeat_.alive_until_unix_us));
+  add_time(heartbeat_.transaction_count == 0 ? UnixTime() : session_->stop_time);
   add_time(from_unix_us(query_integer("SELECT max(end) FROM outages WHERE end < ?", {kOpenEnd})));
-  for (const TunnelPeriodUpdate& period : session.saved_periods) {
-    add_time(period.time + clock_.lead);
+  for (const SavedPeriod& period : skip_stored_periods(session.saved_periods)) {
+    add_time(date_change(period.time).value_or(UnixTime()));
   }
   return last_time;
 }
 
-void OutageStore::start_session(const OutageSession& session, Instant now) {
+OutageSession OutageStore::follow_boot(OutageSession session, Instant now) {
+  std::vector<ChangeTime*> times{&session.last_change_time};
+  std::ranges::transform(session.saved_periods, std::back_inserter(times),
+                         [](SavedPeriod& period) { return &period.time; });
+  const UnixTime last_record_time =
+      heartbeat_.clock_id == clock_id_ ? UnixTime() : find_last_record_time(session);
+  std::vector<ChangeTime*> times_since_boot;
+  UnixTime first_time_since_boot = session.start;
+  for (ChangeTime* time : times) {
+    if (const std::optional<UnixTime> file_time = date_change(*time)) {
+      time->wall = *file_time;
+    } else {
+      times_since_boot.push_back(time);
+      first_time_since_boot = std::min(first_time_since_boot, time->wall);
+    }
+  }
+  if (std::exchange(heartbeat_.clock_id, clock_id_) != clock_id_) {
+    heartbeat_.clock_offset_us = get_clock_offset_us(now);
+    apply_correction(clock_.follow_boot(first_time_since_boot, last_record_time));
+    std::ranges::for_each(times_since_boot, [&](ChangeTime* time) { time->wall += clock_.lead; });
+  }
+  return session;
+}
+
+void OutageStore::start_session(const OutageSession& undated_session, Instant now) {
   session_.emplace();
   const bool has_heartbeat = load_progress();
   const Duration previous_lead = clock_.lead;
-  if (std::exchange(heartbeat_.clock_id, clock_id_) != clock_id_) {
-    heartbeat_.clock_offset_us = get_clock_offset_us(now);
-    apply_correction(clock_.follow_boot(session.start, find_last_record_time(session)));
-  }
+  session_->stop_time = find_stop_time(
+      undated_session, heartbeat_.clock_id == clock_id_ ? measure_clock_step(now) : Duration{});
+  const OutageSession session = follow_boot(undated_session, now);
   // The file follows a step since its last record only after this.
   const UnixTime start = clock_.to_file_time(session.start - measure_clock_step(now));
   const UnixTime recorded_until = from_unix_us(heartbeat_.recorded_until_unix_us);
   const UnixTime alive_until = std::min(from_unix_us(heartbeat_.alive_until_unix_us), start);
   // A router that was active long after its last heartbeat has a disk that was rolled back, or that hung.
+  const UnixTime last_heard_time = session.last_activity_time + previous_lead;
+  // A later time comes from a wrong clock.
+  const UnixTime last_change_time =
+      session.last_change_time.wall < start ? session.last_change_time.wall : UnixTime();
   const bool is_complete = has_heartbeat && !session.follows_gap &&
-                           session.last_activity_time + previous_lead <=
+                           std::max(last_heard_time, last_change_time) <=
                                std::max(recorded_until, alive_until) + kMaxActivityAfterHeartbeat;
   const UnixTime down_since = std::max(recorded_until, is_complete ? alive_until : start);
   if (heartbeat_.transaction_count == 0) {
@@ -119,8 +170,9 @@ void OutageStore::start_session(const OutageSession& session, Instant now) {
   session_->start = start;
   session_->loaded_since = recorded_until;
   session_->down_since = down_since;
+  session_->stop_time = std::min(std::max(session_->stop_time, last_change_time), start);
   std::ranges::for_each(skip_stored_periods(session.saved_periods),
-                        std::bind_front(&OutageStore::replay_saved_period, this, previous_lead));
+                        std::bind_front(&OutageStore::replay_saved_period, this));
 
   SqliteStatement periods =
       connection_->prepare_statement("SELECT name, id, customer FROM tunnels WHERE end = ?");
@@ -135,8 +187,7 @@ void OutageStore::start_session(const OutageSession& session, Instant now) {
 }
 
 // A step of the clock moves the file's times and not those of the change records, so their order decides.
-std::span<const TunnelPeriodUpdate> OutageStore::skip_stored_periods(
-    std::span<const TunnelPeriodUpdate> periods) {
+std::span<const SavedPeriod> OutageStore::skip_stored_periods(std::span<const SavedPeriod> periods) {
   SqliteStatement last = connection_->prepare_statement("SELECT name, uncorrected_time FROM last_change");
   if (!last.read_next_row()) {
     return periods;
@@ -144,7 +195,7 @@ std::span<const TunnelPeriodUpdate> OutageStore::skip_stored_periods(
   std::size_t stored_count = 0;
   Duration least_delay = kMaxCommitDelay;
   for (std::size_t index = 0; index < periods.size(); ++index) {
-    const Duration delay = from_unix_us(last.get_integer(1)) - periods[index].time;
+    const Duration delay = from_unix_us(last.get_integer(1)) - periods[index].uncorrected_time;
     if (periods[index].name == last.get_bytes(0) && delay >= Duration{} && delay <= least_delay) {
       least_delay = delay;
       stored_count = index + 1;
@@ -159,9 +210,9 @@ void OutageStore::write_last_change(const std::string& name, UnixTime uncorrecte
 
 // The change records survive a crash and the loss of the disk, so they supply the periods that the file
 // lacks.
-void OutageStore::replay_saved_period(Duration lead, const TunnelPeriodUpdate& period) {
+void OutageStore::replay_saved_period(const SavedPeriod& period) {
   using Kind = TunnelPeriodUpdate::Kind;
-  const UnixTime time = period.time + lead;
+  UnixTime time = period.time.wall;
   if (time < session_->loaded_since - kMaxCommitDelay || time > session_->start) {
     return;
   }
@@ -176,21 +227,25 @@ void OutageStore::replay_saved_period(Duration lead, const TunnelPeriodUpdate& p
           ? !is_open
           : query_integer("SELECT 1 FROM tunnels WHERE name = ? AND end = ? AND customer = ?",
                           {period.name, kOpenEnd, period.customer}) != 0;
+  // The order of two replayed changes is certain, whatever their times are.
+  if (session_->replayed_names.contains(period.name)) {
+    time = std::max(time, from_unix_us(last_change));
+  }
   if (is_stored || to_unix_us(time) < last_change) {
     return;
   }
-  const std::int64_t start =
-      to_unix_us(period.kind == Kind::kLoaded ? std::min(session_->loaded_since, time) : time);
-  run_sql("UPDATE tunnels SET end = ? WHERE name = ? AND end = ?", {start, period.name, kOpenEnd});
+  const UnixTime start = period.kind == Kind::kLoaded ? std::min(session_->loaded_since, time) : time;
+  run_sql("UPDATE tunnels SET end = ? WHERE name = ? AND end = ?",
+          {to_unix_us(start), period.name, kOpenEnd});
   if (period.kind != Kind::kEnded) {
-    run_sql("INSERT INTO tunnels VALUES (NULL, ?, ?, ?, ?)", {period.name, period.customer, start, kOpenEnd});
+    insert_period(period.kind, period.name, period.customer, start);
   }
   // The head-end ran until the change, and the tunnel's state since the last heartbeat is lost.
   if (is_open && time > session_->down_since) {
     write_unverified_period({.name = period.name, .start = session_->down_since, .end = time});
   }
   session_->replayed_names.insert(period.name);
-  write_last_change(period.name, period.time);
+  write_last_change(period.name, period.uncorrected_time);
 }
 
 void OutageStore::add_unknown_period(UnixTime start, UnixTime end) {
@@ -236,7 +291,8 @@ void OutageStore::apply_correction(const TimeCorrection& correction) {
   for (std::int64_t* time : {&heartbeat_.recorded_until_unix_us, &heartbeat_.alive_until_unix_us}) {
     *time = to_unix_us(correction.apply_to(from_unix_us(*time)));
   }
-  for (UnixTime* time : {&session_->start, &session_->loaded_since, &session_->down_since}) {
+  for (UnixTime* time :
+       {&session_->start, &session_->loaded_since, &session_->down_since, &session_->stop_time}) {
     *time = correction.apply_to(*time);
   }
   for (auto& [number, outage] : session_->outages) {

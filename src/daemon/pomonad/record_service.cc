@@ -14,7 +14,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A crash's outage starts at the last heartbeat's time, at most 5 s early. The rest of that is for the write.
+// At most 5 s before a crash are unknown. The rest of that is for the write.
 constexpr Duration kMaxHeartbeatAge = milliseconds(4800);
 // A failure postpones a pass by this much, which leaves the cores to the repairs.
 constexpr Duration kFailureQuietTime = milliseconds(400);
@@ -61,7 +61,9 @@ RecordService::RecordService(boost::asio::io_context& io, RouterHost& host, cons
       log_(log),
       presence_time_(read_monotonic_clock() + kMaxHeartbeatAge - kUnreadyRetryInterval),
       store_(config.data_directory, identify_monotonic_clock()),
-      reader_(io) {}
+      reader_(io) {
+  host.get_router().set_clock_id(store_.get_clock_id());
+}
 
 // NOLINTNEXTLINE(bugprone-exception-escape): Asio throws only for a service of another execution context.
 RecordService::~RecordService() {

@@ -156,6 +156,8 @@ TEST_F(HandoverFields, EachIsExportedAndImported) {
   for (const char* error : {"", "the switch is not connected"}) {
     EXPECT_EQ(get_outcome(run_command("a", ReportSwitch{get_simulator().get_boot_id("a"), error})), "ok");
   }
+  run_for(1s);
+  get_simulator().post_input("a", [](Router& router) { std::ignore = router.take_outage_batch(false); });
   restart_gracefully("a");
 
   // A move away from congestion, and a load that stays congested below its peak.

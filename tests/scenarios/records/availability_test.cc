@@ -15,12 +15,13 @@ namespace {
 
 constexpr Duration kSampleInterval = 50ms;
 constexpr Duration kTolerance = 200ms;
-constexpr Duration kMaxCrashLead = 5s;
+// A silent cut is dated at the link's last keepalive.
+constexpr Duration kMaxSilentLead = 450ms;
 constexpr std::array kTunnelNames{"t0", "t1", "t2"};
 
 // A run of samples of one tunnel that agree.
 struct TrueInterval {
-  // kUnseen: the head-end runs, but answers no read yet.
+  // kUnseen: the head-end answers no read yet, or a silent cut has ended before a router could notice it.
   enum class State : std::uint8_t { kAbsent, kUp, kDown, kCrashed, kUnseen };
 
   State state = State::kAbsent;
@@ -34,7 +35,7 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
  protected:
   void SetUp() override {
     start_network({{"ab"}, {"bd"}, {.name = "ac", .metric = 20}, {.name = "cd", .metric = 20}, {"bc"}});
-    store_.emplace(directory_.get_path(), clock_id_);
+    open_store();
     std::ranges::for_each(kTunnelNames, std::bind_front(&Availability::change_tunnel, this));
     sample_tunnels(3s);
   }
@@ -42,7 +43,7 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
   void inject_random_fault() {
     const std::string link = std::array{"ab", "bd", "ac", "cd"}[random_() % 4];
     const Duration step = std::array<Duration, 4>{-720h, -20s, 20s, 720h}[random_() % 4];
-    switch (random_() % 7) {
+    switch (random_() % 8) {
       case 0:
         change_tunnel(kTunnelNames[random_() % kTunnelNames.size()]);
         break;
@@ -68,9 +69,17 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
           crash_head_end([&] { step_clock(step); });
         }
         break;
+      case 6:
+        // The file lacks the step and the change. The next boot has the right time.
+        if (!is_clock_wrong_ && writes_with_wrong_clock()) {
+          step_clock(step);
+          change_tunnel(kTunnelNames[random_() % kTunnelNames.size()]);
+          crash_head_end([&] { step_clock(-step); });
+        }
+        break;
       default:
-        if (!is_clock_wrong_ && random_() % 8 == 0) {
-          crash_head_end([&] { std::filesystem::remove(directory_.get_path() / kOutageFileName); });
+        if (!is_clock_wrong_ && !writes_with_wrong_clock() && random_() % 4 == 0) {
+          lose_file();
         }
     }
     sample_tunnels(Duration(random_() % 4'000'000));
@@ -82,6 +91,27 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
     step_clock(-clock_error_);
     is_clock_wrong_ = false;
     sample_tunnels(8s);
+  }
+
+  // The tunnel exists for 3 s, in which the clock steps back. Then the file is lost.
+  Duration measure_service_across_step_and_lost_file() {
+    add_tunnel("a/brief", {.tail_end = "d", .bandwidth_mbps = 100});
+    step_clock(-5s);
+    sample_tunnels(3s);
+    EXPECT_EQ(get_outcome(delete_tunnel("a/brief")), "ok");
+    sample_tunnels(10s);
+    lose_file();
+    return read_view("brief", "", {UnixTime(), UnixTime::max()}).service_time;
+  }
+
+  // Returns the unknown time of the last hour, before and after the loss of the file.
+  std::array<Duration, 2> measure_past_of_restored_tunnel() {
+    const UnixTime now = get_simulator().get_time();
+    EXPECT_TRUE(run_command("a", PutTunnel{.name = "old", .spec = {"d", 100}, .restore = RestoreOptions()}));
+    write_pass();
+    const Duration first_time = read_view("old", "", {now - 1h, now}).unknown_time;
+    lose_file();
+    return {first_time, read_view("old", "", {now - 1h, now}).unknown_time};
   }
 
   void compare_reports() {
@@ -100,9 +130,7 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
         if (state == State::kDown || state == State::kCrashed) {
           EXPECT_LE(reported_up, kTolerance);
         } else if (state == State::kUp) {
-          // An outage starts at the last evidence or heartbeat.
-          const UnixTime end = time.end - (is_before_crash(time.end) ? kMaxCrashLead : kMaxEvidenceAge);
-          EXPECT_LE(read_view(name, customer, {time.start, end}).downtime, kTolerance);
+          EXPECT_LE(read_view(name, customer, {time.start, time.end - kMaxSilentLead}).downtime, kTolerance);
           up_time += time.start > file_start_ ? time.end - time.start : 0s;
           reported_up_time += time.start > file_start_ ? reported_up : 0s;
         }
@@ -112,6 +140,15 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
   }
 
  private:
+  // The other seeds lose the file. Without it, nothing tells which of two clocks was right.
+  static bool writes_with_wrong_clock() { return GetParam() % 2 == 1; }
+
+  // Each start in the simulator is a new boot.
+  void open_store() {
+    store_.emplace(directory_.get_path(), ++clock_id_);
+    get_simulator().post_input("a", [id = clock_id_](Router& router) { router.set_clock_id(id); });
+  }
+
   AvailabilityView read_view(const std::string& name, const std::string& customer, UnixInterval time) {
     const auto views =
         read_availability({directory_.get_path(), "a", last_pass_wall_, OutageLimits().max_age},
@@ -121,15 +158,10 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
     return views.empty() ? AvailabilityView() : views.front();
   }
 
-  bool is_before_crash(UnixTime time) const {
-    const auto crash = std::ranges::lower_bound(crash_times_, time - kTolerance);
-    return crash != crash_times_.end() && *crash < time + kMaxCrashLead;
-  }
-
   // Creates or deletes it, or gives it another customer.
   void change_tunnel(const std::string& name) {
-    if (!cut_links_.empty() || is_clock_wrong_ || !get_status("a").is_ready) {
-      return;  // The write could be refused, and a change record keeps the time of a wrong clock.
+    if (!cut_links_.empty() || !get_status("a").is_ready || (is_clock_wrong_ && !writes_with_wrong_clock())) {
+      return;  // The write could be refused.
     }
     std::string& customer = customers_[name];
     if (!customer.empty() && random_() % 2 == 0) {
@@ -144,7 +176,9 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
   void cut_links(const LinkNames& links) {
     for (const std::string& link : links) {
       if (cut_links_.insert(link).second) {
-        cut_link(link, random_() % 2 == 0 ? CutMode::kSignal : CutMode::kSilent);
+        const bool is_silent = random_() % 2 != 0;
+        cut_link(link, is_silent ? CutMode::kSilent : CutMode::kSignal);
+        detection_deadlines_[link] = get_simulator().get_time() + (is_silent ? kMaxEvidenceAge : 0s);
       }
     }
   }
@@ -155,17 +189,20 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
   }
 
   void crash_head_end(const std::function<void()>& change_machine) {
-    crash_times_.push_back(get_simulator().get_time());
     apply_action(KillRouterAction{"a"});
     store_.reset();
     sample_tunnels(1s + Duration(random_() % 30'000'000));
     change_machine();
     file_start_ = exists(directory_.get_path() / kOutageFileName) ? file_start_ : get_simulator().get_time();
     apply_action(StartRouterAction{"a"});
-    store_.emplace(directory_.get_path(), ++clock_id_);  // Each start in the simulator is a new boot.
+    open_store();
     while (!write_pass()) {
       sample_tunnels(kSampleInterval);
     }
+  }
+
+  void lose_file() {
+    crash_head_end([&] { std::filesystem::remove(directory_.get_path() / kOutageFileName); });
   }
 
   // As RecordService does. Returns whether the head-end was ready.
@@ -202,7 +239,13 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
     }
     const bool is_cut =
         std::ranges::any_of(tunnel->path, [&](const std::string& link) { return cut_links_.contains(link); });
-    return tunnel->is_up && !is_cut ? State::kUp : State::kDown;
+    if (!tunnel->is_up || is_cut) {
+      return State::kDown;
+    }
+    const auto may_still_fail = [&](const std::string& link) {
+      return get_simulator().get_time() < detection_deadlines_[link];
+    };
+    return std::ranges::any_of(tunnel->path, may_still_fail) ? State::kUnseen : State::kUp;
   }
 
   void sample_tunnels(Duration duration) {
@@ -227,15 +270,15 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
   std::mt19937 random_{static_cast<std::mt19937::result_type>(GetParam())};
   TemporaryDirectory directory_;
   std::optional<OutageStore> store_;  // While the head-end runs.
-  std::uint64_t clock_id_ = 1;
+  std::uint64_t clock_id_ = 0;
   Duration clock_error_{};
   bool is_clock_wrong_ = false;
   UnixTime next_pass_time_;
   UnixTime last_pass_wall_;
   UnixTime file_start_;
-  std::vector<UnixTime> crash_times_;
   std::set<std::string> cut_links_;
-  std::map<std::string, std::string> customers_;  // By name. Empty for a deleted tunnel.
+  std::map<std::string, UnixTime> detection_deadlines_;  // By link, of its last cut.
+  std::map<std::string, std::string> customers_;         // By name. Empty for a deleted tunnel.
   std::map<std::string, std::vector<TrueInterval>> truth_;
 };
 
@@ -250,7 +293,15 @@ TEST_P(Availability, AgreesWithTheSimulatorUnderRandomFaults) {
   run_for(30min);  // Tunnels move until the last unstable link has become stable.
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Availability, testing::Range(1, 7));
+TEST_P(Availability, LostFileAndClockStepChangeNoServiceTime) {
+  EXPECT_LE(std::chrono::abs(measure_service_across_step_and_lost_file() - 3s), kTolerance);
+}
+
+TEST_P(Availability, PastOfATunnelFromTheBackupOfAnotherNetworkIsUnknown) {
+  EXPECT_THAT(measure_past_of_restored_tunnel(), testing::Each(1h));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Availability, testing::Range(1, 9));
 
 using ChangeRecords = Scenario;
 

@@ -87,7 +87,7 @@ TEST_F(OutageRecords, SilentCutStartsAtTheLastKeepaliveOfItsLink) {
   EXPECT_GE(outage.start, cut_time - 2 * Timers().keepalive_interval - 10ms);
 }
 
-TEST_F(OutageRecords, WrongClocksOfOtherRoutersDoNotShortenAnOutage) {
+TEST_F(OutageRecords, TimeBeforeAFailureThatOnlyWrongClocksDateIsUnknown) {
   start_diamond();
   get_network().jump_wall_clock("b", 500ms);
   get_network().jump_wall_clock("d", -1h);
@@ -95,8 +95,10 @@ TEST_F(OutageRecords, WrongClocksOfOtherRoutersDoNotShortenAnOutage) {
   cut_link("bd");
 
   const OutageUpdate outage = get_only_outage();
-  EXPECT_LE(outage.start, cut_time);
-  EXPECT_GE(outage.start, cut_time - kMaxEvidenceAge);
+  EXPECT_GE(outage.start, cut_time);
+  EXPECT_EQ(unknown_periods.at(0).end, outage.start);
+  EXPECT_LE(unknown_periods.at(0).start, cut_time);
+  EXPECT_GE(unknown_periods.at(0).start, cut_time - kMaxEvidenceAge);
 }
 
 TEST_F(OutageRecords, ReportOfALaterLossDoesNotDateAFailureThatHasNoReport) {
@@ -114,7 +116,9 @@ TEST_F(OutageRecords, ReportOfALaterLossDoesNotDateAFailureThatHasNoReport) {
   run_for(20ms);
   cut_link("de");
 
-  EXPECT_LE(get_only_outage().start, cut_time);
+  const OutageUpdate outage = get_only_outage();
+  EXPECT_LE(unknown_periods.at(0).start, cut_time);
+  EXPECT_EQ(unknown_periods.at(0).end, outage.start);
 }
 
 TEST_F(OutageRecords, ClockStepDuringAnOutageKeepsItsLength) {

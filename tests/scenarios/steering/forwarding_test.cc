@@ -381,6 +381,41 @@ TEST_F(Forwarding, TimeOnAnUnverifiedSwitchIncludesThatBeforeARestartOfTheHeadEn
   EXPECT_GE(get_length("video"), 22s);
 }
 
+TEST_F(Forwarding, TimeOnAnUnverifiedSwitchIncludesAPathThatWasLeftBeforeARestart) {
+  allow_violations("switch_unverified");
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/video", video);
+  report_switch("b");
+  run_for(5s);
+  submit_command("b", SetDrain{{DrainKind::kRouter, "b"}, true});
+  run_for(3s);
+  EXPECT_EQ(get_outcome(run_command("a", RestartRouter{})), "ok");
+  run_for(12s);
+  collect_periods();
+  EXPECT_GE(get_length("video"), 5s);
+  EXPECT_LT(get_length("video"), 8s);
+  report_switch("b");
+}
+
+TEST_F(Forwarding, TimeOnAnUnverifiedSwitchMovesWithAStepOfTheClock) {
+  allow_violations("switch_unverified");
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/video", video);
+  run_for(30s);
+  report_switch("b");
+  run_for(20s);
+  report_switch("b");
+  run_for(1s);
+  collect_periods();
+  const UnverifiedPeriod before = std::exchange(periods, {}).at("video");
+  get_network().jump_wall_clock("a", -10s);
+  EXPECT_EQ(get_outcome(run_command("a", RestartRouter{})), "ok");
+  run_for(5s);
+  collect_periods();
+  EXPECT_EQ(periods.at("video").start, before.start - 10s);
+  EXPECT_EQ(periods.at("video").end, before.end - 10s);
+}
+
 TEST_F(Forwarding, MoveJustAfterACrashWaitsForTheForwarder) {
   allow_violations("switch_unverified");
   start_network(make_diamond());

@@ -39,6 +39,7 @@ class OutageStoreTest : public testing::Test {
   void write_pass(OutageBatch batch) {
     const auto result = try_pass(std::move(batch));
     EXPECT_TRUE(result) << result.error();
+    last_activity_time = now.wall;
   }
 
   void start_process(OutageBatch batch, bool follows_gap = false) {
@@ -91,8 +92,8 @@ class OutageStoreTest : public testing::Test {
   std::uint64_t clock_id = 1;
   std::uint64_t last_number = 100;
   OutageLimits limits;
-  UnixTime last_activity_time;
-  std::vector<TunnelPeriodUpdate> saved_periods;
+  UnixTime last_activity_time;  // The neighbors lose the router at its last heartbeat.
+  std::vector<SavedPeriod> saved_periods;
   std::optional<OutageStore> store;
 };
 
@@ -143,6 +144,47 @@ TEST_F(OutageStoreTest, CrashIsAnOutageFromTheLastHeartbeat) {
   EXPECT_THAT(read_times(), ElementsAre(161s, 61s, 0s));
   EXPECT_EQ(read_page().outages.at(0).cause, "head_end_down");
   EXPECT_EQ(store->get_totals().outage_time, 61s);
+}
+
+TEST_F(OutageStoreTest, TimeFromTheLastHeartbeatUntilTheNeighborsLostTheRouterIsUnknown) {
+  last_activity_time = now.wall + 3s;
+  advance_time(60s);
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 58s, 3s));
+  EXPECT_EQ(read_page().outages.at(0).start, kFirstStart + 103s);
+}
+
+TEST_F(OutageStoreTest, CrashThatNoNeighborReportsIsCertainOnlyAfterAMissingHeartbeat) {
+  last_activity_time = {};
+  advance_time(60s);
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 56s, 5s));
+}
+
+TEST_F(OutageStoreTest, ClockThatVisitsThePastAfterARebootKeepsTheStartOfTheOutage) {
+  last_activity_time = now.wall + 3s;
+  ++clock_id;
+  advance_time(10s);
+  restart_with_tunnel();
+  for (const Duration step : {-20s, 20s}) {
+    now.wall += step;
+    write_pass({});
+  }
+
+  EXPECT_THAT(read_times(), ElementsAre(111s, 8s, 3s));
+}
+
+TEST_F(OutageStoreTest, RestoredTunnelHasAnUnknownPastUnlessTheFileHasIt) {
+  write_pass({.periods = {{Kind::kEnded, "t", "", now.wall}}});
+  advance_time(10s);
+  write_pass({.periods = {{Kind::kRestored, "t", "Acme", now.wall}, {Kind::kRestored, "u", "", now.wall}}});
+  advance_time(5s);
+
+  EXPECT_THAT(read_times(), ElementsAre(105s, 0s, 0s));
+  const AvailabilityView view = read_rows({.from = kFirstStart - 1h, .name = "u"}).at(0);
+  EXPECT_EQ(std::tuple(view.service_time, view.unknown_time), std::tuple(1h + 115s, 1h + 110s));
 }
 
 TEST_F(OutageStoreTest, OutageLastsThroughACrashAndKeepsItsCause) {
@@ -224,6 +266,7 @@ TEST_F(OutageStoreTest, TimeOfFailedWritesIsUnknownAfterACrash) {
   advance_time(50s);
   EXPECT_THAT(try_pass({.outages = {make_outage(1s)}}).error(), HasSubstr("full"));
   other.execute_script("DROP TRIGGER fail");
+  last_activity_time = now.wall;
   advance_time(10s);
   restart_with_tunnel();
 
@@ -349,6 +392,7 @@ TEST_F(OutageStoreTest, RunWithoutABatchIsUnknown) {
   store.emplace(directory.get_path(), clock_id);
   advance_time(30s);
   store->write_presence(now);
+  last_activity_time = now.wall;
   advance_time(10s);
   restart_with_tunnel();
 
@@ -364,9 +408,9 @@ TEST_F(OutageStoreTest, ActivityLongAfterTheHeartbeatShowsARolledBackDisk) {
 }
 
 TEST_F(OutageStoreTest, ChangeRecordsSupplyThePeriodsThatACrashHasLost) {
-  saved_periods = {{Kind::kStarted, "t", "Acme", kFirstStart},
-                   {Kind::kEnded, "t", "", now.wall + 1s},
-                   {Kind::kStarted, "t", "Bank", now.wall + 3s}};
+  saved_periods = {{Kind::kStarted, "t", "Acme", {kFirstStart}},
+                   {Kind::kEnded, "t", "", {now.wall + 1s}},
+                   {Kind::kStarted, "t", "Bank", {now.wall + 3s}}};
   advance_time(10s);
   start_process({.periods = {{Kind::kLoaded, "t", "Bank"}},
                  .outages = {{.number = 1, .name = "t", .start = now.wall, .precedes_session = true}}});
@@ -382,7 +426,7 @@ TEST_F(OutageStoreTest, ChangeRecordsSupplyThePeriodsThatACrashHasLost) {
 
 TEST_F(OutageStoreTest, ChangesFromBeforeAStepOfTheClockAreNotReplayed) {
   for (const Kind kind : {Kind::kStarted, Kind::kEnded}) {
-    saved_periods.push_back({kind, "u", "", now.wall - 3ms});
+    saved_periods.push_back({kind, "u", "", {now.wall - 3ms}});
     write_pass({.periods = {{kind, "u", "", now.wall, now.wall}}});
     advance_time(8s);
   }
@@ -397,7 +441,7 @@ TEST_F(OutageStoreTest, ChangesFromBeforeAStepOfTheClockAreNotReplayed) {
 TEST_F(OutageStoreTest, ChangeRecordsDateTheTunnelsOfALostFile) {
   store.reset();
   std::filesystem::remove(get_path(kOutageFileName));
-  saved_periods = {{Kind::kStarted, "t", "Acme", kFirstStart}};
+  saved_periods = {{Kind::kStarted, "t", "Acme", {kFirstStart}}};
   restart_with_tunnel();
 
   EXPECT_THAT(read_rows({.to = kFirstStart}), IsEmpty());
