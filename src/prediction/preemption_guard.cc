@@ -16,9 +16,18 @@ PreemptionGuard::Verdict PreemptionGuard::try_setup(TunnelIndex index, SetupKind
   head_ends_.start_ordered_run();
   Verdict verdict = run_setup(setup);
   if (!head_ends_.get_victims().empty()) {
+    const bool has_old_path = !model_.get_tunnels()[index].edges.empty();
     for (int count = 0; count < kGuardRunCount && !verdict.guarded_victim; ++count) {
       head_ends_.start_random_run();
       verdict.guarded_victim = run_setup(setup).guarded_victim;
+    }
+    for (int count = 0; has_old_path && count < kGuardRunCount && !verdict.guarded_victim; ++count) {
+      if (count == 0) {
+        head_ends_.start_ordered_run();
+      } else {
+        head_ends_.start_random_run();
+      }
+      verdict.guarded_victim = run_setup(setup, OldPath::kHeld).guarded_victim;
     }
     head_ends_.start_ordered_run();
     run_setup(setup);
@@ -50,14 +59,32 @@ std::optional<TunnelIndex> PreemptionGuard::try_restorations(std::span<const Tun
   return std::nullopt;
 }
 
-PreemptionGuard::Verdict PreemptionGuard::run_setup(const ModelSetup& setup) {
+PreemptionGuard::Verdict PreemptionGuard::run_setup(const ModelSetup& setup, OldPath old_path) {
+  NetworkModel& model = head_ends_.get_model();
+  const ModelTunnel& tunnel = model.get_tunnels()[setup.index];
+  const std::vector<EdgeIndex> old_edges =
+      old_path == OldPath::kHeld ? tunnel.list_held_edges() : std::vector<EdgeIndex>();
+  const Mbps old_mbps = tunnel.view->spec.bandwidth_mbps;
   Verdict verdict{head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly) ||
                   head_ends_.set_up_path(setup, AdmissionLevel::kPreempt)};
+  std::map<EdgeIndex, Mbps> held_mbps;
+  for (const EdgeIndex edge : old_edges) {
+    held_mbps[edge] =
+        std::max<Mbps>(old_mbps - (tunnel.holds(edge) ? tunnel.view->spec.bandwidth_mbps : 0), 0);
+    model.add_reservation(edge, Priority{0}, held_mbps[edge]);
+  }
+  verdict.guarded_victim = restore_victims();
+  for (const auto& [edge, mbps] : held_mbps) {
+    model.add_reservation(edge, Priority{0}, -mbps);
+  }
+  return verdict;
+}
+
+std::optional<TunnelIndex> PreemptionGuard::restore_victims() {
   for (auto victims = head_ends_.take_recent_victims(); !victims.empty();
        victims = head_ends_.take_recent_victims()) {
     if (const auto victim = std::ranges::find_if(victims, is_guarded_); victim != victims.end()) {
-      verdict.guarded_victim = *victim;
-      break;
+      return *victim;
     }
     for (const TunnelIndex victim : victims) {
       if (head_ends_.get_model().get_tunnels()[victim].edges.empty()) {
@@ -65,7 +92,7 @@ PreemptionGuard::Verdict PreemptionGuard::run_setup(const ModelSetup& setup) {
       }
     }
   }
-  return verdict;
+  return std::nullopt;
 }
 
 void PreemptionGuard::build_standbys() {

@@ -33,7 +33,11 @@ class PreemptionGuard {
   bool move_off_drains();
 
  private:
-  Verdict run_setup(const ModelSetup& setup);
+  // A tunnel that changes keeps its old path until its write is committed, so its victims may race with that.
+  enum class OldPath : std::uint8_t { kReleased, kHeld };
+
+  Verdict run_setup(const ModelSetup& setup, OldPath old_path = OldPath::kReleased);
+  std::optional<TunnelIndex> restore_victims();
 
   NetworkModel model_;
   HeadEndModel head_ends_{model_};

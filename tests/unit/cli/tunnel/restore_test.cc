@@ -280,6 +280,22 @@ TEST_F(BlockedPreemptions, DecreaseOfTheBlockerIsRefused) {
   EXPECT_THAT(errors.begin()->second.message, HasSubstr("would let a down tunnel preempt b/low"));
 }
 
+TEST_F(BackupRestores, VictimOfARowCannotCountOnTheOldPathOfThatRow) {
+  start_network({{"ad"}, {"ab", 600}, {"bd"}, {"ac", 650}, {"cd"}});
+  place_tunnel("row", {.tail_end = "d", .bandwidth_mbps = 500, .priority = 3}, {"ab", "bd"});
+  place_tunnel("victim", {.tail_end = "d", .bandwidth_mbps = 500, .priority = 5}, {"ad"});
+  place_tunnel("working", {.tail_end = "d", .bandwidth_mbps = 600, .priority = 6}, {"ac", "cd"});
+  export_backup();
+  std::erase_if(options_.paths, [](const auto& entry) { return entry.first.name != "working"; });
+  for (TunnelRequest& row : rows_) {
+    row.spec.bandwidth_mbps += row.name == "row" ? 200 : 0;
+  }
+
+  const auto errors = restore_backup()->row_errors;
+  ASSERT_EQ(errors.size(), 1);
+  EXPECT_THAT(errors.begin()->second.message, HasSubstr("would preempt a/working"));
+}
+
 TEST_F(BackupRestores, StandbyGetsItsBandwidthBack) {
   start_network(make_diamond());
   add_tunnel("a/bank", protected_spec_);
