@@ -95,4 +95,7 @@ When its hold ended, that tunnel preempted with the help of bandwidth that the f
 The number of complete restores stayed within 2 of 3,481.
 
 **Open.** On 4,000 new seeds, 2 trials still fail. They were not traced. Of the two in the table's last row, one had a partner that made room and so freed a link, before an interruption. In the other, a new standby
-took a second write's free path, so that it preempted. The next step is to let a write name the tunnels that it must not preempt, so that the router decides. `KnownSeedRestores.StillMissAStandbyThatRacesWithASecondWrite` expects the latter failure.
+took a second write's free path, so that it preempted. The second write's check now also builds the missing standby paths first, which fixes that seed.
+
+It changed nothing on 3,000 further seeds from 19730000: 1,689 restores complete, and the same 5 fail. In three, a held tunnel preempted when its hold ended, once after an interruption. In two, a second write with a diverse partner preempted.
+A model cannot foresee all such races. The next step is to let a write or a hold name the tunnels that it must not preempt, so that the routers decide. `KnownSeedRestores.StillLetAHeldTunnelOrASecondWritePreempt` expects those failures.

@@ -110,17 +110,19 @@ void choose_restore_modes(ChangeTarget& target, const ChangeJob& job,
   const std::set<TunnelIndex> working_tunnels = list_working_tunnels(model, job);
   const auto is_guarded = [&](TunnelIndex index) { return working_tunnels.contains(index); };
   // The rows of a wave race, so each must be harmless both after those before it, and without them.
-  // They also race with the moves off drains.
+  // They also race with the moves off drains, and with the missing standby paths.
   PreemptionGuard guard(model, is_guarded);
   PreemptionGuard initial_guard(model, is_guarded);
   PreemptionGuard drained_guard(model, is_guarded);
-  std::vector<PreemptionGuard*> guards = {&initial_guard, &guard};
+  PreemptionGuard standby_guard(model, is_guarded);
+  std::vector<PreemptionGuard*> guards = {&initial_guard, &standby_guard, &guard};
   if (drained_guard.move_off_drains()) {
     guards.insert(guards.begin(), &drained_guard);
   }
   const std::vector<TunnelIndex> down_tunnels = list_held_tunnels(model, job);
   auto next_view = views.begin();
   for (std::vector<Submission>& wave : waves) {
+    standby_guard.build_standbys();
     for (Submission submission : std::exchange(wave, {})) {
       const TunnelView& view = *next_view++;
       const TunnelIndex index = model.find_tunnel(view.head_end, view.name).value();
@@ -135,6 +137,10 @@ void choose_restore_modes(ChangeTarget& target, const ChangeJob& job,
         message += "; the tunnel is up, so it was kept as it is";
       } else {
         guard.keep_run();
+        standby_guard.keep_run();
+        if (view.spec.protection == Protection::kStandby) {
+          standby_guard.build_standbys();
+        }
         submission.mode = must_stay_up ? RestoreMode::kOrdinary : RestoreMode::kAlwaysSave;
         wave.push_back(submission);
       }

@@ -415,10 +415,26 @@ class RandomRestoreTrial : public RandomNetwork<BackupRestores> {
   }
 };
 
-// An expected failure: see the open case in journal/restore-releases.md.
-TEST(KnownSeedRestores, StillMissAStandbyThatRacesWithASecondWrite) {
+// An expected failure: see the open cases in journal/restore-releases.md.
+TEST(KnownSeedRestores, StillLetAHeldTunnelOrASecondWritePreempt) {
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    RestoreTotals totals;
+    for (const unsigned seed : {19'730'352U, 19'730'420U, 19'731'388U, 19'732'162U, 19'732'896U}) {
+      RandomRestoreTrial(seed).run_trial(totals);
+    }
+  }
+  ASSERT_GT(failures.size(), 0);
+  for (int index = 0; index < failures.size(); ++index) {
+    EXPECT_THAT(failures.GetTestPartResult(index).message(), HasSubstr("outages, and is"));
+  }
+}
+
+TEST(KnownSeedRestores, ForeseeAStandbyThatRacesWithASecondWrite) {
   RestoreTotals totals;
-  EXPECT_NONFATAL_FAILURE(RandomRestoreTrial(19'721'169).run_trial(totals), "b/t0");
+  RandomRestoreTrial(19'721'169).run_trial(totals);
+  EXPECT_EQ(totals.swapped_tunnel_count, 0);
 }
 
 TEST(KnownSeedRestores, LetNoHeldTunnelPreemptAfterAnInterruption) {
