@@ -9,8 +9,8 @@
 #include <utility>
 
 #include "core/database/index_allocation.h"
-#include "core/database/prefetch.h"
 #include "core/model/link_state_timing.h"
+#include "core/model/prefetch.h"
 
 namespace pomona {
 namespace {

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "core/database/index_allocation.h"
-#include "core/database/prefetch.h"
 #include "core/model/congestion_threshold.h"
+#include "core/model/prefetch.h"
 
 namespace pomona {
 namespace {
@@ -104,6 +104,17 @@ void Graph::prefetch_edges(std::span<const NodeIndex> nodes) const {
 }
 
 // Each stage reads what the previous one requested a few expansions ago.
+void Graph::prefetch_path(std::span<const EdgeIndex> edges) const {
+  for (const EdgeIndex edge : edges) {
+    prefetch_value(details_[edge]);
+    prefetch_value(edge_labels_[edge]);
+    prefetch_value(node_labels_[edges_[edge].from]);
+  }
+  for (const EdgeIndex edge : edges) {
+    prefetch_values<char>(get_link_name(edge));
+  }
+}
+
 void Graph::prefetch_queue(std::span<const NodeIndex> queue, std::size_t head) const {
   constexpr std::size_t kStageDistance = 4;
   if (head + 3 * kStageDistance >= queue.size()) {

@@ -165,6 +165,8 @@ class Graph {
 
   // Starts loading the edges of `nodes` into the cache.
   void prefetch_edges(std::span<const NodeIndex> nodes) const;
+  // Starts loading the attributes and the names of `edges`.
+  void prefetch_path(std::span<const EdgeIndex> edges) const;
   // For a breadth-first search that is about to expand `queue[head]`: starts loading the next nodes' edges.
   void prefetch_queue(std::span<const NodeIndex> queue, std::size_t head) const;
 

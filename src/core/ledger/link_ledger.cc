@@ -4,6 +4,7 @@
 
 #include "core/model/congestion_threshold.h"
 #include "core/model/invariant.h"
+#include "core/model/prefetch.h"
 
 namespace pomona {
 
@@ -173,6 +174,10 @@ std::vector<LspId> LinkLedger::get_lsps(TunnelId tunnel) const {
 bool LinkLedger::has_reservation(const LspId& lsp) const {
   const auto entry = entries_.find(lsp.tunnel);
   return entry != entries_.end() && std::ranges::count(entry->second.lsps, lsp.lsp_id, &Lsp::lsp_id) > 0;
+}
+
+void LinkLedger::prefetch_entry(TunnelId tunnel) const {
+  prefetch_key(entries_, tunnel);
 }
 
 const TunnelName& LinkLedger::get_tunnel_name(TunnelId tunnel) const {

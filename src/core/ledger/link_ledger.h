@@ -71,6 +71,8 @@ class LinkLedger {
   // The LSPs that hold a reservation, oldest first.
   [[nodiscard]] std::vector<LspId> get_lsps(TunnelId tunnel) const;
   [[nodiscard]] bool has_reservation(const LspId& lsp) const;
+  // Starts loading what a reservation or a release for `tunnel` reads.
+  void prefetch_entry(TunnelId tunnel) const;
   // Requires a share or a claim of `tunnel`.
   [[nodiscard]] const TunnelName& get_tunnel_name(TunnelId tunnel) const;
   [[nodiscard]] std::optional<MoveRecord> get_last_move(TunnelId tunnel) const;

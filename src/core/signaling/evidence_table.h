@@ -39,6 +39,10 @@ class EvidenceTable {
   // See LivenessChannel::has_notification.
   void handle_thread_notification();
 
+  // These start loading what confirm_hop and the next listing read.
+  void prefetch_entry(Label label) const;
+  void prefetch_source(LinkId out_link, Label out_label, LabelTag out_tag) const;
+
   void confirm_tail_end(Label label, const AgeLimit& limit);
   // A Resv with `out_label` and `age_ms` has arrived on `out_link`. `downstream_limit` is that of its sender.
   // For a RepairResv, a listed hop requires stop_listing. A watched one stays confirmed by the evidence for

@@ -48,6 +48,21 @@ TimePoint EvidenceTable::read_evidence(const Entry& entry) const {
              : std::max(entry.confirmed_at, channel_->find_evidence(entry.source));
 }
 
+void EvidenceTable::prefetch_entry(Label label) const {
+  if (entries_.contains(label)) {
+    prefetch_value(entries_[label]);
+  }
+}
+
+void EvidenceTable::prefetch_source(LinkId out_link, Label out_label, LabelTag out_tag) const {
+  const LinkEntries& link = links_.at(out_link);
+  link.bindings.prefetch_label(out_label);
+  if (link.session != LivenessSessionId{}) {
+    // Nothing depends on the result, so the core does not wait for it.
+    std::ignore = channel_->find_evidence({link.session, out_label, out_tag});
+  }
+}
+
 void EvidenceTable::set_source(Label label, const EvidenceSource& source) {
   Entry& entry = entries_[label];
   entry.confirmed_at = read_evidence(entry);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/model/invariant.h"
+#include "core/model/prefetch.h"
 
 namespace pomona {
 namespace {
@@ -145,6 +146,16 @@ void HopTable::record_change(const Hop& hop) {
 const Hop* HopTable::find(LspId lsp) const {
   const auto match = hops_by_lsp_.find(lsp);
   return match == hops_by_lsp_.end() ? nullptr : match->second;
+}
+
+void HopTable::prefetch_index(LspId lsp) const {
+  prefetch_key(hops_by_lsp_, lsp);
+}
+
+void HopTable::prefetch_free_slots(std::size_t count) const {
+  for (const Hop* slot : std::span(free_slots_).last(std::min(count, free_slots_.size()))) {
+    prefetch_value(*slot);
+  }
 }
 
 Hop* HopTable::find_by_label(Label in_label) {

@@ -38,6 +38,10 @@ class HopTable {
   [[nodiscard]] Hop* find_by_in_link(LspId lsp, LinkId link, Label in_label = 0);
   [[nodiscard]] Hop* find_by_out_link(LspId lsp, LinkId link);
 
+  // These start loading what find(`lsp`) reads, and what the next `count` calls of insert write.
+  void prefetch_index(LspId lsp) const;
+  void prefetch_free_slots(std::size_t count) const;
+
   // In label order: the hops that arrive on `link`, and those that arrive or leave on it.
   [[nodiscard]] std::vector<const Hop*> list_incoming_hops(LinkId link) const;
   [[nodiscard]] std::vector<Label> list_labels(LinkId link);

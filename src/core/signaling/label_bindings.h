@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/model/forwarding.h"
+#include "core/model/prefetch.h"
 
 namespace pomona {
 
@@ -32,6 +33,8 @@ class LabelBindings {
     return match == labels_.end() || match->second.signaling_count > signaling_count ? kUnbound
                                                                                      : match->second.label;
   }
+
+  void prefetch_label(Label out_label) const { prefetch_key(labels_, out_label); }
 
   // Whether `predicate` holds for the incoming label of any hop.
   [[nodiscard]] bool has_label(const auto& predicate) const {

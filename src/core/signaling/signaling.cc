@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/signaling/batch_prefetch.h"
 #include "core/signaling/message_codec.h"
 
 namespace pomona {
@@ -65,6 +66,7 @@ void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch, Dur
       handle_message(decode_message(message), link);
     }
   };
+  prefetch_batch(batch, link, hops_, ledger_, evidence_);
   for (int index = 0; index < batch.path_tears_size(); index += 3) {
     const LspId lsp{TunnelId{batch.path_tears(index)}, batch.path_tears(index + 1)};
     if (Hop* hop = hops_.find_by_in_link(lsp, link, static_cast<Label>(batch.path_tears(index + 2)))) {

@@ -18,6 +18,15 @@ bool is_repair_overdue(const Tunnel& tunnel, TimePoint now) {
   return tunnel.state.find_repair() != nullptr && tunnel.state.find_repair()->deadline <= now;
 }
 
+// Starts loading the tunnels of the first kPrefetchDistance of `messages`.
+void prefetch_tunnels(const TunnelTable& table, std::span<const UpstreamMessage> messages) {
+  absl::InlinedVector<TunnelId, kPrefetchDistance> ids;
+  for (const UpstreamMessage& message : messages.first(std::min(messages.size(), kPrefetchDistance))) {
+    ids.push_back(std::visit([](const auto& content) { return content.lsp.tunnel; }, message));
+  }
+  table.prefetch_tunnels(ids);
+}
+
 // Returns the edges of the longest known prefix of `route`. It looks up only the links that `lsp` lacks.
 EdgeList resolve_repaired_route(const Graph& graph, const Lsp& lsp, const Route& route) {
   EdgeList edges;
@@ -164,9 +173,8 @@ void HeadEnd::handle_messages() {
   do {
     std::vector<UpstreamMessage> messages = signaling_.take_head_end_messages();
     for (std::size_t index = 0; index < messages.size(); ++index) {
-      if (index + kPrefetchDistance < messages.size()) {
-        std::visit([this](const auto& content) { table_.prefetch_tunnel(content.lsp.tunnel); },
-                   messages[index + kPrefetchDistance]);
+      if (index % kPrefetchDistance == 0) {
+        prefetch_tunnels(table_, std::span(messages).subspan(index));
       }
       std::visit([this](auto& content) { handle_message(std::move(content)); }, messages[index]);
     }
@@ -377,6 +385,7 @@ void HeadEnd::handle_message(RepairedMessage repaired) {
   }
   const Lsp& old_lsp = *tunnel->find_lsp(role);
   Lsp lsp{repaired.lsp, old_lsp.demand, resolve_repaired_route(ted_.get_graph(), old_lsp, repaired.route)};
+  ted_.get_graph().prefetch_path(lsp.edges);
   // The bypass is from another router's TED, and the tunnel may have gained a diverse partner since its
   // setup.
   const bool is_permitted = lsp.edges.size() == repaired.route.size() && selector_.is_permitted(*tunnel, lsp);

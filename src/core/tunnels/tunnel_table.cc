@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/model/prefetch.h"
 #include "core/paths/diverse_pair.h"
 
 namespace pomona {
@@ -42,6 +43,27 @@ void TunnelTable::prefetch_tunnel(TunnelId id) const {
     __builtin_prefetch(&tunnel->uncommitted);
     __builtin_prefetch(&tunnel->change);
     __builtin_prefetch(&tunnel->saved);
+  }
+}
+
+// Each loop reads only what the loop before it has requested.
+void TunnelTable::prefetch_tunnels(std::span<const TunnelId> ids) const {
+  for (const TunnelId id : ids) {
+    prefetch_key(tunnels_by_id_, id);
+  }
+  for (const TunnelId id : ids) {
+    if (const Tunnel* tunnel = find(id)) {
+      prefetch_value(*tunnel);
+    }
+  }
+  for (const TunnelId id : ids) {
+    if (const Tunnel* tunnel = find(id); tunnel != nullptr && tunnel->active) {
+      prefetch_value(*tunnel->saved);
+      prefetch_values<LinkId>(tunnel->active->route);
+      for (const EdgeIndex edge : tunnel->active->edges) {
+        prefetch_value(ted_.get_graph().get_edge(edge));
+      }
+    }
   }
 }
 

@@ -25,6 +25,8 @@ class TunnelTable {
   [[nodiscard]] Tunnel* find(TunnelId id) const;
   // For a loop over many tunnels, which would otherwise wait for memory most of the time.
   void prefetch_tunnel(TunnelId id) const;
+  // The same, with all that a new path of each tunnel reads.
+  void prefetch_tunnels(std::span<const TunnelId> ids) const;
   [[nodiscard]] Tunnel* find_saved(std::string_view name) const;
   [[nodiscard]] tl::unexpected<CommandError> make_not_found(std::string_view name) const;
   // Refuses a diverse_from that names no saved tunnel, unless `existing`, which may be null, already has it.

@@ -26,4 +26,11 @@ void prefetch_value(const Value& value) {
   prefetch_values(std::span(&value, 1));
 }
 
+// Starts loading the part of an Abseil hash table in which a lookup of `key` begins.
+template <typename Table>
+[[gnu::flatten]] void prefetch_key(const Table& table, const typename Table::key_type& key) {
+  table.prefetch(key);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
 }  // namespace pomona
