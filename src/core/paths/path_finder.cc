@@ -1,15 +1,25 @@
 #include "core/paths/path_finder.h"
 
 #include "core/model/evidence_limits.h"
+#include "core/paths/blocking_cuts.h"
 #include "core/paths/explicit_route.h"
 #include "core/paths/path_check.h"
 
 namespace pomona {
+namespace {
+
+// A shorter search is as cheap as the test of a cut.
+constexpr std::uint64_t kMinRecordedExpansionCount = 32;
+constexpr std::size_t kEdgeTestsPerUnit = 4;
+
+}  // namespace
 
 PathFinder::PathFinder(const Graph& graph, RouterId home, WorkBudget* budget)
-    : budget_(budget),
+    : home_(home),
+      budget_(budget),
       bounds_(std::make_unique<DistanceBounds>(graph, home)),
-      search_(std::make_unique<LabelSearch>(graph, *bounds_)) {}
+      search_(std::make_unique<LabelSearch>(graph, *bounds_)),
+      cuts_(std::make_unique<BlockingCuts>()) {}
 
 PathFinder::~PathFinder() = default;
 
@@ -50,12 +60,14 @@ std::optional<Path> PathFinder::find_best_path(const BandwidthView& view, const 
                                                const RiskSet* discouraged, std::uint64_t max_effort) {
   const auto waypoints = resolve_waypoints(view.get_graph(), query);
   if (query.source == kNoNode || !waypoints ||
-      is_reachable(query.source) != is_reachable(query.destination)) {
+      is_reachable(query.source) != is_reachable(query.destination) ||
+      find_blocking_cut(view, query) != nullptr) {
     return std::nullopt;
   }
   // Pruning long paths needs several labels for each node, and few networks have such paths.
   for (const bool prunes_long_paths : {false, true}) {
     ++search_count_;
+    const std::uint64_t earlier_expansion_count = get_expansion_count();
     const SearchRequest request{.view = view,
                                 .query = query,
                                 .waypoints = *waypoints,
@@ -66,6 +78,7 @@ std::optional<Path> PathFinder::find_best_path(const BandwidthView& view, const 
         waypoints->size() == 1 ? search_->run_search(request) : find_explicit_route(*search_, request);
     charge_new_expansions();
     if (!result) {
+      record_failed_search(view, query, get_expansion_count() - earlier_expansion_count);
       break;
     }
     Path path = describe_path(view, query, result->edges);
@@ -78,6 +91,24 @@ std::optional<Path> PathFinder::find_best_path(const BandwidthView& view, const 
     }
   }
   return std::nullopt;
+}
+
+const std::vector<EdgeIndex>* PathFinder::find_blocking_cut(const BandwidthView& view,
+                                                            const PathQuery& query) {
+  const std::vector<EdgeIndex>* edges =
+      query.source == kNoNode || query.destination == kNoNode ? nullptr : cuts_->find_cut(view, query);
+  record_other_search(edges != nullptr ? edges->size() / kEdgeTestsPerUnit : 0);
+  return edges;
+}
+
+// The cut of a query with restrictions, or from another source, would rarely block a later one.
+void PathFinder::record_failed_search(const BandwidthView& view, const PathQuery& query,
+                                      std::uint64_t expansion_count) {
+  if (expansion_count >= kMinRecordedExpansionCount && view.get_graph().get_node(query.source).id == home_ &&
+      query.constraints == nullptr && query.diverse_links.empty() && query.excluded_nodes.empty() &&
+      !query.max_metric) {
+    record_other_search(kNodeVisitUnits * cuts_->record_cut(view, query));
+  }
 }
 
 std::uint64_t PathFinder::get_least_metric(NodeIndex node) {

@@ -11,6 +11,7 @@
 
 namespace pomona {
 
+class BlockingCuts;
 class DistanceBounds;
 class LabelSearch;
 class RiskSet;
@@ -45,6 +46,11 @@ class PathFinder {
                                               const RiskSet* discouraged = nullptr,
                                               std::uint64_t max_effort = kMaxSearchEffort);
 
+  // Returns the edges of a cut at which an earlier search has failed, if `query` cannot cross it either. Or
+  // else returns nullptr. The result is valid until the next search.
+  [[nodiscard]] const std::vector<EdgeIndex>* find_blocking_cut(const BandwidthView& view,
+                                                                const PathQuery& query);
+
   // Returns a lower bound on the metric of every path from the home router to `node`, which may be kNoNode.
   [[nodiscard]] std::uint64_t get_least_metric(NodeIndex node);
 
@@ -63,12 +69,15 @@ class PathFinder {
   // Ignores PathQuery::preferably_diverse_routers.
   [[nodiscard]] std::optional<Path> find_best_path(const BandwidthView& view, const PathQuery& query,
                                                    const RiskSet* discouraged, std::uint64_t max_effort);
+  void record_failed_search(const BandwidthView& view, const PathQuery& query, std::uint64_t expansion_count);
   void charge_new_expansions();
 
+  RouterId home_;
   WorkBudget* budget_;
   std::function<bool(NodeIndex)> is_reachable_ = [](NodeIndex /*node*/) { return true; };
   std::unique_ptr<DistanceBounds> bounds_;
   std::unique_ptr<LabelSearch> search_;
+  std::unique_ptr<BlockingCuts> cuts_;
   std::uint64_t search_count_ = 0;
   std::uint64_t charged_expansion_count_ = 0;
 };

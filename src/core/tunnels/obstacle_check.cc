@@ -31,6 +31,18 @@ void append_side_edges(TopologyPoll& poll, std::span<const EdgeIndex> side_edges
   }
 }
 
+// The setups that share a cut also share its queries.
+std::vector<EdgeIndex> find_obstacles(TeDatabase& ted, const PathQuery& query, bool needs_down_links) {
+  if (const std::vector<EdgeIndex>* cut =
+          needs_down_links || !query.diverse_links.empty()
+              ? nullptr
+              : ted.get_finder().find_blocking_cut(ted.get_bandwidth(), query)) {
+    return *cut;
+  }
+  ted.get_finder().record_other_search(2 * ted.get_graph().get_nodes().size());
+  return list_obstacles(ted.get_bandwidth(), query);
+}
+
 // With `accepts_unknown_drains`, a router that may be drained confirms its links like any other.
 std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
                                        LedgerQueryReason query_reason, TimePoint since, TimePoint start_time,
@@ -73,8 +85,8 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
   }
 
   std::vector<EdgeIndex> edges;
-  ted.get_finder().record_other_search(2 * graph.get_nodes().size());
-  std::vector<EdgeIndex> obstacles = list_obstacles(view, query);
+  std::vector<EdgeIndex> obstacles =
+      find_obstacles(ted, query, /*needs_down_links=*/is_refusal && !is_polled);
   // A poll confirms all links that are down.
   std::erase_if(obstacles, [&](EdgeIndex edge) { return is_polled && !graph.get_edge(edge).is_usable; });
   for (const EdgeIndex edge : obstacles) {

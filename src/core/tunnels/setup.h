@@ -199,8 +199,9 @@ struct Setup : SetupGoal {
   bool is_concluding = false;
   std::uint32_t refusal_confirmation_count = 0;
   std::string refusal_message;  // About the latest refusal, if the bandwidth of the link does not explain it.
-  TimePoint explain_at = kNever;      // When to compute the reason for which the tunnel stays down.
-  TimePoint claiming_since = kNever;  // See LinkUpHoldDown::set_claim.
+  TimePoint explain_at = kNever;  // When to compute the reason for which the tunnel stays down.
+  std::optional<std::uint64_t> explained_topology;  // SetupQueue's count of topology changes at that time.
+  TimePoint claiming_since = kNever;                // See LinkUpHoldDown::set_claim.
 
   std::vector<Displacement> displacements;
   TimePoint displacement_time = kNever;  // When partners last began to move, unless they failed a request.

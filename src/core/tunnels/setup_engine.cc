@@ -348,7 +348,9 @@ std::optional<SetupResult> SetupEngine::handle_search_failure(Setup& setup) {
     case FailureAction::kBlock:
       is_waiting = get_now() < end;
       if (is_waiting) {
-        setup.explain_at = std::min(setup.explain_at, get_now() + kExplanationDelay);
+        if (setup.explain_at == kNever && !refresh_shortage_reason(setup)) {
+          setup.explain_at = get_now() + kExplanationDelay;
+        }
         block_setup(setup, end);
       }
       break;
@@ -364,6 +366,16 @@ std::optional<SetupResult> SetupEngine::handle_search_failure(Setup& setup) {
     queue_.set_state(setup, setup_state::Queued{{SearchStage::kExplanation}});
   }
   return std::nullopt;
+}
+
+bool SetupEngine::refresh_shortage_reason(const Setup& setup) {
+  std::vector<BlockingLink>& links = setup.tunnel->state.get_down_reason().blocking_links;
+  const auto is_full = [](const BlockingLink& link) {
+    return link.constraint == ReasonCode::kInsufficientBandwidth;
+  };
+  return setup.explained_topology == queue_.get_topology_change_count() && !links.empty() &&
+         std::ranges::all_of(links, is_full) && !table_.has_partner(setup.tunnel->id, *setup.demand) &&
+         update_blocking_links(ted_.get_bandwidth(), setup.demand->spec.priority, links);
 }
 
 // A partner that changes its path may leave the way. The wait lasts as long as its request may.
@@ -408,6 +420,7 @@ std::optional<SetupResult> SetupEngine::handle_explanation(Setup& setup, Reason 
     down_reason = std::move(reason);
   }
   setup.explain_at = kNever;
+  setup.explained_topology = queue_.get_topology_change_count();
   block_setup(setup, kNever, {needs_topology_change});
   return std::nullopt;
 }

@@ -68,6 +68,8 @@ class SetupEngine : HeadEndPart {
   void displace_partners(Setup& setup, const SelectedPath& path);
   [[nodiscard]] std::optional<SetupResult> handle_search_failure(Setup& setup);
   [[nodiscard]] std::optional<SetupResult> handle_explanation(Setup& setup, Reason reason);
+  // Updates the blocking links of a down tunnel. Returns false unless they still explain its failed search.
+  [[nodiscard]] bool refresh_shortage_reason(const Setup& setup);
   void block_setup(Setup& setup, TimePoint wake_time, setup_state::Blocked state = {});
 
   // These return whether they have made `setup` wait.

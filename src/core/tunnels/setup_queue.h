@@ -34,10 +34,16 @@ class SetupQueue : HeadEndPart {
   // Anything may have changed, so every blocked setup searches again if its tail-end is reachable.
   void handle_topology_changed() {
     count_improvement();
+    ++topology_change_count_;
     pending_changes_.has_topology_change = true;
   }
   // Blocked restorations may now have other reasons.
-  void handle_links_lost() { pending_changes_.has_lost_links = true; }
+  void handle_links_lost() {
+    ++topology_change_count_;
+    pending_changes_.has_lost_links = true;
+  }
+  // The number of calls of the two functions above.
+  [[nodiscard]] std::uint64_t get_topology_change_count() const { return topology_change_count_; }
   void count_improvement() { ++improvement_count_; }
   [[nodiscard]] std::uint64_t get_improvement_count() const { return improvement_count_; }
 
@@ -111,6 +117,7 @@ class SetupQueue : HeadEndPart {
   std::size_t retry_step_count_ = 0;        // Of all search steps since `retries_` was last empty.
   std::optional<Key> next_retry_key_;
   std::uint64_t improvement_count_ = 0;
+  std::uint64_t topology_change_count_ = 0;
   TedChanges pending_changes_;  // Since the last wake round began.
   std::optional<WakeRound> wake_round_;
   TimePoint last_round_time_;
