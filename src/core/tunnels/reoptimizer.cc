@@ -22,7 +22,10 @@ constexpr Duration kPauseAfterFailure = milliseconds(200);
 constexpr Duration kMaxCleanupOutage = milliseconds(1000);
 constexpr Duration kCleanupJitter = milliseconds(900);
 constexpr std::size_t kCleanupStepCount = 12;
-constexpr std::uint32_t kMinCleanupGainPercent = 5;
+// Each move costs the same messages, and frees capacity in proportion to its bandwidth. So a tunnel below the
+// mean bandwidth of its step needs that many times the gain, up to the maximum. See journal/machine-loss.md.
+constexpr Mbps kMinCleanupGainPercent = 5;
+constexpr Mbps kMaxCleanupGainPercent = 25;
 // A pass that a sustained overload has suspended resumes this long after the overload's last late slice.
 constexpr Duration kOverloadRetryDelay = std::chrono::seconds(20);
 // Above this congestion_move_penalty, a tunnel does not return to a shorter path.
@@ -141,15 +144,23 @@ void Reoptimizer::continue_cleanup() {
     return;
   }
   const Duration lag = get_max_ted_lag(settings_.timers);
+  std::vector<Tunnel*> tunnels;
+  Mbps total_mbps = 0;
   // Tunnels that were restored at about the same time share a step.
   for (std::size_t count = 0; count < cleanup_step_size_ && !restored_tunnels_.empty() &&
                               restored_tunnels_.front().first + lag <= get_now() + kPassJitter;
        ++count, restored_tunnels_.pop_front()) {
     if (Tunnel* tunnel = table_.find(restored_tunnels_.front().second);
         tunnel != nullptr && tunnel->reoptimization_time == kNever && tunnel->active) {
-      tunnel->reoptimization_gain_percent = kMinCleanupGainPercent;
-      schedule_review(*tunnel);
+      tunnels.push_back(tunnel);
+      total_mbps += tunnel->saved->spec.bandwidth_mbps;
     }
+  }
+  for (Tunnel* tunnel : tunnels) {
+    const Mbps scaled_mbps = std::ssize(tunnels) * std::max<Mbps>(tunnel->saved->spec.bandwidth_mbps, 1);
+    tunnel->reoptimization_gain_percent = static_cast<std::uint32_t>(std::clamp(
+        kMinCleanupGainPercent * total_mbps / scaled_mbps, kMinCleanupGainPercent, kMaxCleanupGainPercent));
+    schedule_review(*tunnel);
   }
   cleanup_time_ = restored_tunnels_.empty()
                       ? kNever

@@ -90,7 +90,7 @@ TunnelQuery::TunnelQuery(const HeadEndPart& part, const Setup& setup, std::span<
   level = setup.is_optional() ? AdmissionLevel::kUncongested : level;
   leaves_congested_links = setup.kind == SetupKind::kCongestionMove;
   if (setup.kind == SetupKind::kReoptimization && standby == nullptr) {
-    require_shorter_path();
+    require_shorter_path(std::max(tunnel_.reoptimization_gain_percent, kMinGainPercent));
   }
 }
 

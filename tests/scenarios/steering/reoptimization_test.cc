@@ -10,7 +10,8 @@ using testing::ElementsAre;
 // The tunnel takes nine links from a to j, of metric 90. A repair of "ef" stays near that link, and adds 30.
 class RepairedPath : public Scenario {
  protected:
-  void repair_tunnel_beside_a_path_of(std::uint32_t metric) {
+  // The path over z gains 3%.
+  void start_beside_a_path_of(std::uint32_t metric) {
     RouterSettings settings;
     settings.restoration.plans = false;
     start_network({{"ab"},
@@ -25,9 +26,14 @@ class RepairedPath : public Scenario {
                    {.name = "ex", .metric = 20},
                    {.name = "xf", .metric = 20},
                    {.name = "ay", .metric = metric - 10},
-                   {"yj"}},
+                   {"yj"},
+                   {.name = "az", .metric = 106},
+                   {"zj"}},
                   settings);
     add_tunnel("a/t", {.tail_end = "j", .bandwidth_mbps = 100});
+  }
+
+  void repair_tunnels() {
     wait_for_convergence();
     cut_link("ef");
     run_for(1s);
@@ -37,16 +43,35 @@ class RepairedPath : public Scenario {
 };
 
 TEST_F(RepairedPath, MovesToAPathThatIsMuchShorter) {
-  repair_tunnel_beside_a_path_of(110);
+  start_beside_a_path_of(110);
+  repair_tunnels();
 
   EXPECT_THAT(get_path("a/t"), ElementsAre("ay", "yj"));
   EXPECT_EQ(get_down_count("a/t"), 0);
 }
 
 TEST_F(RepairedPath, StaysForAGainOfAFewPercent) {
-  repair_tunnel_beside_a_path_of(116);
+  start_beside_a_path_of(116);
+  repair_tunnels();
 
   EXPECT_THAT(get_path("a/t"), Contains("ex"));
+}
+
+TEST_F(RepairedPath, StaysIfOnlyASlightlyShorterPathHasRoom) {
+  start_beside_a_path_of(110);
+  add_tunnel("y/full", {.tail_end = "j", .bandwidth_mbps = 950});
+  repair_tunnels();
+
+  EXPECT_THAT(get_path("a/t"), Contains("ex"));
+}
+
+TEST_F(RepairedPath, OfASmallTunnelNeedsALargerGain) {
+  start_beside_a_path_of(110);
+  add_tunnel("a/small", {.tail_end = "j", .bandwidth_mbps = 10});
+  repair_tunnels();
+
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ay", "yj"));
+  EXPECT_THAT(get_path("a/small"), Contains("ex"));
 }
 
 using ReturningLink = Scenario;
