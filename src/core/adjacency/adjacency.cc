@@ -288,6 +288,13 @@ LinkTiming Adjacency::get_timing() const {
   return timing;
 }
 
+LinkTiming Adjacency::get_evidence_timing() const {
+  LinkTiming timing = get_timing();
+  timing.received_at =
+      has_newer_thread_timestamp() ? connection_->thread_lease.arrival_time : timing.received_at;
+  return timing;
+}
+
 Timers Adjacency::get_negotiated_timers() const {
   return {.keepalive_interval = std::max(timers_.keepalive_interval, connection_->peer_keepalive_interval),
           .hold_time = std::max(timers_.hold_time, connection_->peer_hold_time)};

@@ -44,11 +44,10 @@ class Adjacency {
   bool detect_duplicate_neighbor(const wire::Frame& frame, TimePoint now);
   // Requires a connection. See Lease::extend_term.
   void extend_lease(const wire::Lease& message, TimePoint now);
-  // Requires a connection. The notice is an empty datagram: an end runs, but its event loop is stalled.
+  // Requires a connection. A peer of protocol version 3 sends an empty datagram when its event loop is late.
   void handle_stall_notice(TimePoint arrival_time);
   // The arguments apply until the next tick.
-  void handle_keepalive_tick(LeaseGrace grace = {}, bool is_overloaded = false,
-                             bool has_stall_notices = false);
+  void handle_keepalive_tick(LeaseGrace grace = {}, bool is_overloaded = false);
   // Whether the threads of both ends do all that the keepalive of a tick at `now` would.
   [[nodiscard]] bool may_skip_keepalive(TimePoint now) const;
   void skip_keepalive() { connection_->is_keepalive_due = connection_->is_tick_due = false; }
@@ -103,11 +102,14 @@ class Adjacency {
   [[nodiscard]] TimePoint get_next_deadline() const;
   // When a keepalive without ages is due between two ticks, or kNever.
   [[nodiscard]] TimePoint get_heartbeat_time() const {
-    return connection_ ? connection_->heartbeat_time : kNever;
+    return connection_ ? connection_->heartbeats.get_time() : kNever;
   }
   [[nodiscard]] bool is_keepalive_due() const { return connection_ && connection_->is_keepalive_due; }
   // Requires a connection.
   [[nodiscard]] LinkTiming get_timing() const;
+  // The same, but `received_at` is the time from which the ages of the next frame count back.
+  [[nodiscard]] LinkTiming get_evidence_timing() const;
+  [[nodiscard]] TimePoint get_connection_time() const { return connection_->lease.get_start_time(); }
   [[nodiscard]] TimePoint get_last_echo_time() const { return connection_->lease.get_last_echo_time(); }
   [[nodiscard]] TimePoint get_last_arrival_time() const {
     return std::max(connection_->lease.get_timing().received_at, connection_->thread_lease.arrival_time);
@@ -118,6 +120,8 @@ class Adjacency {
   }
   // Each of keepalive_interval and hold_time is the larger of the two ends' values. Requires a connection.
   [[nodiscard]] Timers get_negotiated_timers() const;
+  // The same, with a hold time that covers the queue of a full send window.
+  [[nodiscard]] Timers choose_announced_timers() const;
   [[nodiscard]] const DelayMonitor& get_delay_monitor() const { return delay_monitor_; }
   // The link is unstable before this time.
   [[nodiscard]] TimePoint get_stable_time() const { return damper_.get_stable_time(); }
@@ -170,7 +174,7 @@ class Adjacency {
     ThreadLease thread_lease;
     std::uint64_t acknowledged_frame_count = 0;  // By this end.
     TimePoint poll_time = kNever;
-    TimePoint heartbeat_time = kNever;
+    HeartbeatSchedule heartbeats;
     TimePoint stall_time = TimePoint::min();   // Of the last stall notice.
     std::vector<std::uint32_t> repeated_ages;  // From finish_frame, for add_due_datagram.
     std::uint64_t sent_signaling_count = 0;    // The frames with signaling.
@@ -185,7 +189,8 @@ class Adjacency {
     Duration peak_renewal_age{};  // The recent peak of how much of its term the lease had used at a renewal.
     Duration renewal_grace{};     // What that peak asks to add to the term. It may be negative.
     std::ptrdiff_t blocked_age_bytes = 0;  // Sent since the socket stopped being writable.
-    bool is_peer_relayed = false;          // See wire::Lease.
+    bool is_relayed = false;               // See wire::Lease.
+    bool is_peer_relayed = false;
     bool is_peer_incompatible = false;
     // The peer runs, but has not received a frame that left a hold time earlier. No lack of CPU time explains
     // that, so the lease gets no grace.
@@ -241,9 +246,16 @@ class Adjacency {
   void check_delivery(const wire::Lease& message, TimePoint now, const Timers& timers);
   void record_renewal(TimePoint old_expiry, TimePoint now);
   void restart_silence_timer(const wire::Lease& message, TimePoint arrival_time);
+  [[nodiscard]] TimePoint get_silence_expiry() const;
   void update_expiry();
-  // Whether the threads of both ends keep the leases and send the ages.
-  [[nodiscard]] bool is_mutually_relayed() const;
+  [[nodiscard]] bool needs_keepalives(const ThreadLease& lease, TimePoint now) const;
+  // Whether neither loop needs keepalives.
+  [[nodiscard]] bool is_mutually_relayed() const {
+    return connection_->is_relayed && connection_->is_peer_relayed;
+  }
+  [[nodiscard]] bool has_newer_thread_timestamp() const {
+    return connection_->thread_lease.peer_timestamp_us > connection_->lease.get_peer_timestamp_us();
+  }
   void fill_lease(wire::Lease& message, TimePoint now);
   // Returns whether the frame that leaves at `now` must ask the peer for a renewal.
   bool take_poll(TimePoint now);
@@ -251,9 +263,6 @@ class Adjacency {
     return connection_->has_polled ? kNever : connection_->poll_time;
   }
   [[nodiscard]] TimePoint get_keepalive_time() const;
-  [[nodiscard]] Timers choose_announced_timers() const;
-  // The hold time that a frame announces instead of a short one, or 0.
-  [[nodiscard]] Duration get_silence_limit() const;
   [[nodiscard]] Timers get_window_timers() const;
 
   LinkId link_;
@@ -263,7 +272,6 @@ class Adjacency {
   Timers timers_;
   DelayMonitor delay_monitor_;
   bool is_overloaded_ = false;
-  bool has_stall_notices_ = false;  // The host sends them.
   LeaseGrace grace_;
   Duration lag_grace_{};
   std::uint64_t earlier_signaling_count_ = 0;   // It exceeds the counts of all earlier connections.

@@ -31,7 +31,7 @@ tl::expected<void, std::string> Adjacency::handle_datagram(wire::Frame& frame, T
   if (!is_newest) {
     frame.clear_flooding();
   } else if (message.requests_ack()) {
-    connection.heartbeat_time = now;
+    connection.heartbeats.set_time(now);
   }
   if (message.signaling_frame_count() > connection.received_signaling_count) {
     connection.datagrams.hold_ages(get_age_origin(message), get_ages(frame));
@@ -41,7 +41,7 @@ tl::expected<void, std::string> Adjacency::handle_datagram(wire::Frame& frame, T
 }
 
 AgeOrigin Adjacency::get_age_origin(const wire::Lease& message) const {
-  return {connection_->lease.get_echoed_time(message),
+  return {connection_->lease.get_age_origin_time(message, connection_->lease.get_timing().received_at),
           earlier_signaling_count_ + std::min(message.signaling_frame_count(), UINT64_MAX / 2)};
 }
 

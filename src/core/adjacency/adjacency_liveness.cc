@@ -18,9 +18,8 @@ constexpr Duration kStreamTimeout = std::chrono::seconds(4);
 constexpr Duration kStallGrace = std::chrono::seconds(3);
 // A loop that has waited this long for a core is of no use to its neighbors, although its thread runs.
 constexpr Duration kMaxThreadLeaseExtension = std::chrono::seconds(30);
-// On a link whose threads relay, the loops' keepalives carry only acknowledgments and digests. The evidence
-// in a RepairResv is no newer than the last one, and must stay below the age limits of an ordinary path.
-constexpr Duration kRelayedKeepaliveInterval = std::chrono::milliseconds(500);
+// On a link whose threads relay, the loops' keepalives only repeat the digests, in case a record was lost.
+constexpr Duration kRelayedKeepaliveInterval = std::chrono::seconds(2);
 constexpr Duration kMaxQuietRoundTrip = std::chrono::milliseconds(100);
 // Four times what a peer needs to handle a byte of signaling.
 constexpr Duration kPayloadByteTime{1};
@@ -137,18 +136,26 @@ void Adjacency::record_renewal(TimePoint old_expiry, TimePoint now) {
   }
 }
 
-// After a lost datagram, the link may lose two more in a row.
 void Adjacency::restart_silence_timer(const wire::Lease& message, TimePoint arrival_time) {
-  const Timers timers = get_negotiated_timers();
-  const Duration announced_time = std::chrono::milliseconds(message.hold_time_ms());
-  Duration hold_time{};
-  if (announced_time > Duration{} && arrival_time > connection_->stall_time) {
-    hold_time = std::max(announced_time, timers.hold_time);
-    hold_time +=
-        connection_->datagrams.has_recent_loss(arrival_time) ? 2 * timers.keepalive_interval : Duration{};
+  if (arrival_time > connection_->stall_time) {
+    connection_->silence.record_message(message, arrival_time, get_negotiated_timers(),
+                                        connection_->datagrams.has_recent_loss(arrival_time));
   }
-  connection_->silence.record_arrival(arrival_time, hold_time,
-                                      /*is_limit=*/announced_time >= Timers{}.hold_time);
+}
+
+// Frames that go on after the datagrams of the threads show that only those have stopped.
+TimePoint Adjacency::get_silence_expiry() const {
+  const Connection& connection = *connection_;
+  const Timers timers = get_negotiated_timers();
+  if (const TimePoint arrival_time = connection.lease.get_timing().received_at;
+      arrival_time <= connection.thread_lease.arrival_time + 2 * timers.keepalive_interval) {
+    return std::max(connection.thread_lease.silence_expiry, arrival_time + timers.hold_time);
+  }
+  // The peer's loop handles the payload in flight before its next keepalive.
+  const TimePoint expiry = connection.silence.get_expiry();
+  return expiry == kNever
+             ? kNever
+             : expiry + kPayloadByteTime * connection.pacer.get_window().get_payload_flight_bytes();
 }
 
 void Adjacency::update_expiry() {
@@ -165,14 +172,12 @@ void Adjacency::update_expiry() {
   const Timers timers = get_negotiated_timers();
   // A later renewal by the loop shows that only the datagrams of the threads have stopped.
   const bool is_timed_by_threads =
-      connection.thread_lease.is_punctual &&
       connection.lease.get_expiry() <=
-          connection.thread_lease.expiry + 2 * get_lease_timers(timers).keepalive_interval;
+      connection.thread_lease.expiry + 2 * get_lease_timers(timers).keepalive_interval;
   const Duration grace =
-      is_timed_by_threads
-          ? Duration{}
-          : std::max({grace_.base, std::min(connection.renewal_grace, grace_.max_renewal_grace),
-                      is_stalled ? kStallGrace : Duration{}});
+      std::min(std::max({grace_.base, std::min(connection.renewal_grace, grace_.max_renewal_grace),
+                         is_stalled ? kStallGrace : Duration{}}),
+               is_timed_by_threads ? connection.thread_lease.max_grace : Duration::max());
   connection.expiry = connection.is_outbound_broken ? connection.lease.get_expiry()
                                                     : std::max(connection.lease.get_expiry() + round_trip,
                                                                connection.lease.get_delivery_expiry()) +
@@ -186,13 +191,8 @@ void Adjacency::update_expiry() {
                          (is_congested ? round_trip + Timers{}.keepalive_interval
                                        : compute_poll_lead(get_lease_timers(timers), round_trip));
   connection.held_expiry = connection.lease.get_expiry() + kMaxThreadLeaseExtension;
-  if (connection.is_up && connection.silence.get_expiry() != kNever) {
-    // The peer handles the payload in flight before its next keepalive.
-    const TimePoint expiry =
-        connection.silence.get_expiry() + kPayloadByteTime * window.get_payload_flight_bytes();
+  if (const TimePoint expiry = get_silence_expiry(); connection.is_up && expiry != kNever) {
     connection.expiry = std::min(connection.expiry, expiry);
-    connection.held_expiry =
-        connection.silence.is_limit() ? connection.held_expiry : std::min(connection.held_expiry, expiry);
     connection.poll_time = std::min(connection.poll_time, expiry - compute_poll_lead(timers, round_trip));
   }
   if (connection.is_stream_stalled) {
@@ -204,25 +204,26 @@ void Adjacency::update_expiry() {
 void Adjacency::set_thread_lease(const ThreadLease& lease, TimePoint now) {
   Connection& connection = *connection_;
   const ThreadLease old_lease = std::exchange(connection.thread_lease, lease);
-  if (lease.arrival_time == old_lease.arrival_time && lease.is_relayed == old_lease.is_relayed &&
-      lease.is_punctual == old_lease.is_punctual) {
+  const bool was_relayed = std::exchange(connection.is_relayed, !needs_keepalives(lease, now));
+  connection.is_keepalive_due |=
+      was_relayed != connection.is_relayed || (old_lease.is_relayed && !lease.is_relayed);
+  if (lease.arrival_time == old_lease.arrival_time && lease.silence_expiry == old_lease.silence_expiry &&
+      lease.max_grace == old_lease.max_grace && was_relayed == connection.is_relayed) {
     return;
   }
-  connection.is_keepalive_due |= old_lease.is_relayed && !lease.is_relayed;
   const TimePoint old_expiry = connection.lease.get_expiry();
   connection.lease.extend_term(lease);
   record_renewal(old_expiry, now);
-  connection.silence.record_thread_arrival(lease.arrival_time);
   update_expiry();
   connection.has_polled = connection.has_polled && connection.poll_time <= now;
 }
 
-// Short timers need the loops' keepalives. So does a long link, whose poll must leave before the thread has
-// missed a datagram.
-bool Adjacency::is_mutually_relayed() const {
-  const Timers timers = get_negotiated_timers();
-  return connection_->thread_lease.is_relayed && connection_->is_peer_relayed &&
-         connection_->thread_lease.round_trip <= kMaxQuietRoundTrip && timers == get_lease_timers(timers);
+// The poll of a long link must leave before the thread has missed a datagram. Only the keepalives of the
+// loops measure a delay, and show that the stream has stalled.
+bool Adjacency::needs_keepalives(const ThreadLease& lease, TimePoint now) const {
+  return !lease.is_relayed || lease.round_trip > kMaxQuietRoundTrip ||
+         delay_monitor_.needs_samples(lease.round_trip) ||
+         connection_->pacer.get_window().get_stream_departure_time() < now - kStreamTimeout / 4;
 }
 
 bool Adjacency::may_skip_keepalive(TimePoint now) const {
@@ -244,8 +245,7 @@ std::string_view Adjacency::describe_expiry() const {
                                         : "the lease expired";
 }
 
-void Adjacency::handle_keepalive_tick(LeaseGrace grace, bool is_overloaded, bool has_stall_notices) {
-  has_stall_notices_ = has_stall_notices;
+void Adjacency::handle_keepalive_tick(LeaseGrace grace, bool is_overloaded) {
   grace_ = grace;
   is_overloaded_ = is_overloaded;
   if (connection_) {
@@ -280,12 +280,12 @@ void Adjacency::request_keepalive() {
 // the lease expires, so a full window admits only one for each keepalive_interval.
 TimePoint Adjacency::get_keepalive_time() const {
   if (!connection_->is_keepalive_due) {
-    return connection_->heartbeat_time;
+    return get_heartbeat_time();
   }
   return connection_->pacer.get_window().get_free_age_bytes() > 0
              ? TimePoint{}
-             : std::min(connection_->heartbeat_time, connection_->lease.get_last_send_time() +
-                                                         get_lease_timers(timers_).keepalive_interval);
+             : std::min(get_heartbeat_time(), connection_->lease.get_last_send_time() +
+                                                  get_lease_timers(timers_).keepalive_interval);
 }
 
 Timers Adjacency::choose_announced_timers() const {
@@ -293,19 +293,7 @@ Timers Adjacency::choose_announced_timers() const {
   if (const SendWindow& window = connection_->pacer.get_window(); window.is_fast()) {
     timers.hold_time = std::max(timers.hold_time, timers.keepalive_interval + 2 * window.get_drain_time());
   }
-  timers.keepalive_interval += lag_grace_ / 4;
-  timers.hold_time += lag_grace_;
   return timers;
-}
-
-// However late this router runs, a keepalive or a stall notice then leaves in time. So the peer's lease needs
-// no grace for silence, which would delay the repairs of a silent cut until evidence expires.
-Duration Adjacency::get_silence_limit() const {
-  const Timers timers = get_lease_timers(get_negotiated_timers());
-  return has_stall_notices_ && connection_->datagrams.is_confirmed() &&
-                 connection_->pacer.get_window().is_fast()
-             ? timers.hold_time + 2 * timers.keepalive_interval + get_limit_grace(lag_grace_)
-             : Duration{};
 }
 
 // The queue of a slow link must fit its hold time. A fast link announces its queue instead.
@@ -318,23 +306,20 @@ void Adjacency::fill_lease(wire::Lease& message, TimePoint now) {
   Connection& connection = *connection_;
   connection.lease.fill_message(message, now);
   connection.acknowledged_frame_count = connection.pacer.get_received_frame_count();
-  message.set_is_relayed(connection.thread_lease.is_relayed);
+  message.set_is_relayed(connection.is_relayed);
+  if (has_newer_thread_timestamp()) {
+    message.set_thread_echo_timestamp_us(connection.thread_lease.peer_timestamp_us);
+  }
   message.set_is_backlogged(is_backlogged());
   message.set_received_datagram_number(connection.datagrams.get_received_number());
   const Timers timers = choose_announced_timers();
-  const Duration hold_time = timers.hold_time < Timers{}.hold_time ? timers.hold_time : get_silence_limit();
   if (connection.is_up) {
-    message.set_hold_time_ms(
-        static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(hold_time).count()));
+    announce_hold_time(message, timers, lag_grace_);
   }
-  // Other frames do not postpone a heartbeat, so that those of all links keep sharing their wake-up.
-  const Duration interval = timers.keepalive_interval;
-  if (std::exchange(connection.is_tick_due, false) || connection.heartbeat_time <= now + interval / 4) {
-    connection.heartbeat_time = kNever;
+  const bool needs_heartbeats = connection.is_up && !is_mutually_relayed();
+  if (connection.heartbeats.take_heartbeat(now, std::exchange(connection.is_tick_due, false),
+                                           needs_heartbeats ? timers : Timers{}, lag_grace_)) {
     connection.datagram_need = std::max(connection.datagram_need, DatagramNeed::kKeepalive);
-  }
-  if (connection.is_up && interval < Timers{}.keepalive_interval) {
-    connection.heartbeat_time = std::min(connection.heartbeat_time, now + interval);
   }
 }
 

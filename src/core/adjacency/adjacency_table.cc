@@ -38,11 +38,9 @@ void AdjacencyTable::reconfigure(const RouterSettings& settings) {
   links_.clear();
   std::ranges::transform(adjacencies_, std::back_inserter(links_), &Adjacency::get_link);
   keepalive_interval_ = get_lease_timers(settings.timers).keepalive_interval;
-  least_slack_ = kMaxHoldTime;
   for (const LinkSettings& link : settings.links) {
     const Timers timers = apply_link_timers(settings.timers, link.timers);
     keepalive_interval_ = std::min(keepalive_interval_, get_lease_timers(timers).keepalive_interval);
-    least_slack_ = std::min(least_slack_, timers.hold_time - timers.keepalive_interval);
   }
   // A random phase keeps the routers of one machine from ticking together.
   next_tick_ = std::min(next_tick_, context_.now.monotonic + context_.draw_jitter(keepalive_interval_));
@@ -243,7 +241,7 @@ bool AdjacencyTable::run_timers(bool may_advance, UnixTime database_change_time)
   const bool needs_digests = context_.now.monotonic < digest_exchange_end_;
   for (Adjacency& adjacency : adjacencies_) {
     const bool may_skip = !needs_digests && adjacency.may_skip_keepalive(context_.now.monotonic);
-    adjacency.handle_keepalive_tick(grace, context_.overload.is_batching(), has_stall_notices_);
+    adjacency.handle_keepalive_tick(grace, context_.overload.is_batching());
     if (may_skip) {
       adjacency.skip_keepalive();
     }
@@ -258,12 +256,6 @@ TimePoint AdjacencyTable::get_next_deadline() const {
     deadline = std::min(deadline, adjacency.get_next_deadline());
   }
   return deadline;
-}
-
-// The notice has two thirds of the slack to arrive. A late router has announced more slack, and needs fewer.
-Duration AdjacencyTable::get_stall_timeout() const {
-  constexpr Duration kDefaultSlack = Timers{}.hold_time - Timers{}.keepalive_interval;
-  return std::clamp(kDefaultSlack, least_slack_, least_slack_ + lag_.get_grace() / 2) / 3;
 }
 
 std::vector<AdjacencyChange> AdjacencyTable::take_changes() {

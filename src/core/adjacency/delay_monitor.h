@@ -34,6 +34,10 @@ class DelayMonitor {
   [[nodiscard]] bool is_probe_due(TimePoint now) const {
     return is_unconfirmed_ && now >= next_probe_time_ && probe_time_ == kNever;
   }
+  // False if a `round_trip` that was measured otherwise confirms the declared delay.
+  [[nodiscard]] bool needs_samples(Duration round_trip) const {
+    return measured_delay_ > Duration{} || round_trip / 2 > get_tolerated_delay();
+  }
   // When a probe needs a frame of its own, or kNever.
   [[nodiscard]] TimePoint get_probe_time() const {
     return excess_ && probe_time_ == kNever ? next_probe_time_ : kNever;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/adjacency/lease.h"
 #include "core/model/evidence_limits.h"
 #include "core/model/settings.h"
 
@@ -12,7 +13,7 @@ namespace {
 void merge_signaling(wire::Frame& part, wire::Frame& frame) {
   constexpr std::uint64_t kMicrosecondsPerMs = 1000;
   const std::uint64_t elapsed_ms =
-      (frame.lease().echo_timestamp_us() - part.lease().echo_timestamp_us()) / kMicrosecondsPerMs + 1;
+      (get_age_echo_timestamp_us(frame.lease()) - part.lease().echo_timestamp_us()) / kMicrosecondsPerMs + 1;
   const auto add_elapsed_time = [elapsed_ms](auto& resv) {
     resv.set_age_ms(
         static_cast<std::uint32_t>(std::min<std::uint64_t>(resv.age_ms() + elapsed_ms, kUnconfirmedAgeMs)));

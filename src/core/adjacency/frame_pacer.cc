@@ -2,11 +2,14 @@
 
 #include <utility>
 
+#include "core/adjacency/lease.h"
 #include "core/model/evidence_limits.h"
 #include "core/wire/datagram_class.h"
 
 namespace pomona {
 namespace {
+
+constexpr Duration kMaxAcknowledgmentDelay = std::chrono::minutes(1);
 
 std::ptrdiff_t measure_bytes(const google::protobuf::MessageLite& message) {
   return static_cast<std::ptrdiff_t>(message.ByteSizeLong());
@@ -35,7 +38,7 @@ void FramePacer::handle_acknowledgment(const wire::Lease& lease, TimePoint now,
                                        const WindowConditions& conditions) {
   window_.handle_acknowledgment(
       {lease.received_frame_count(),
-       Duration(std::min<std::uint64_t>(lease.echo_delay_us(), kMaxHoldTime.count())),
+       Duration(std::min<std::uint64_t>(lease.echo_delay_us(), kMaxAcknowledgmentDelay.count())),
        Duration(std::min<std::uint64_t>(lease.timestamp_us(), Duration::max().count() / 2)),
        lease.received_datagram_number(), lease.is_backlogged()},
       now, conditions);
@@ -132,7 +135,7 @@ void FramePacer::remove_oversized_signaling(wire::Frame& frame) {
                          &wire::RepairResv::label);
   std::ranges::sort(fragmented_labels_);
   wire::Frame part;
-  part.mutable_lease()->set_echo_timestamp_us(frame.lease().echo_timestamp_us());
+  part.mutable_lease()->set_echo_timestamp_us(get_age_echo_timestamp_us(frame.lease()));
   part.mutable_signaling()->Swap(frame.mutable_signaling());
   frame.clear_signaling();
   if (has_signaling_datagrams(frame)) {

@@ -23,7 +23,7 @@ tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message
   }
   last_echo_time_ = std::max(last_echo_time_, get_echoed_time(message));
   if (message.datagram_number() == 0) {
-    timing_.echoed_at = get_echoed_time(message);
+    timing_.echoed_at = get_age_origin_time(message, received_at);
   }
   if (!is_newest(message)) {
     return {};

@@ -4,6 +4,7 @@
 // this router was paused. Its echo of a local timestamp does, since the peer sent the frame after that time.
 #pragma once
 
+#include <algorithm>
 #include <tl/expected.hpp>
 
 #include "core/model/evidence_limits.h"
@@ -16,13 +17,20 @@ namespace pomona {
 struct ThreadLease {
   // Only the thread ends it, after it has read its socket. Until then the adjacency outlasts late loops.
   bool is_held = false;
-  bool is_relayed = false;   // The thread sends the ages, so the loop's keepalives need none.
-  bool is_punctual = false;  // Both threads get a core at once, so no lag of a loop explains silence.
-  Duration round_trip{};     // No wait of a loop lengthens it.
+  bool is_relayed = false;  // The thread sends the ages, so the loop's keepalives need none.
+  Duration max_grace{};   // It follows the lag of the two threads, since that of a loop explains no silence.
+  Duration round_trip{};  // No wait of a loop lengthens it.
   TimePoint expiry;
-  TimePoint echo_time;  // See Lease::get_last_echo_time.
-  TimePoint arrival_time;
+  TimePoint silence_expiry = kNever;  // See SilenceTimer.
+  TimePoint echo_time;                // See Lease::get_last_echo_time.
+  std::uint64_t peer_timestamp_us = 0;
+  TimePoint arrival_time;  // Of `peer_timestamp_us`, or later.
 };
+
+// The echo from whose arrival the ages of a frame count back.
+inline std::uint64_t get_age_echo_timestamp_us(const wire::Lease& message) {
+  return std::max(message.echo_timestamp_us(), message.thread_echo_timestamp_us());
+}
 
 class Lease {
  public:
@@ -47,6 +55,13 @@ class Lease {
   [[nodiscard]] TimePoint get_echoed_time(const wire::Lease& message) const {
     return epoch_ + Duration(message.echo_timestamp_us());
   }
+  // The same for the ages that have come with `message` by `now`.
+  [[nodiscard]] TimePoint get_age_origin_time(const wire::Lease& message, TimePoint now) const {
+    return epoch_ +
+           Duration(std::min(get_age_echo_timestamp_us(message), get_timestamp(std::max(now, epoch_))));
+  }
+  [[nodiscard]] TimePoint get_start_time() const { return epoch_ + Duration(1); }
+  [[nodiscard]] std::uint64_t get_peer_timestamp_us() const { return peer_timestamp_us_; }
   // Whether the peer's lease rests on so old an echo that it should not wait for the next tick.
   [[nodiscard]] bool is_echo_urgent(const Timers& timers) const;
   [[nodiscard]] TimePoint get_expiry() const { return expires_at_; }

@@ -54,8 +54,10 @@ TimePoint SendWindow::get_stream_departure_time() const {
   return frame == frames_.end() ? kNever : get_next_departure_time(frame->time - Duration(1));
 }
 
+// The ages of a fast link take only a part of each keepalive interval, so some round trips meet no queue.
 bool SendWindow::is_busy() const {
-  return used_bytes_ > std::max(kUnqueuedInitialBytes, std::max(size_bytes_, measured_size_bytes_) / 2);
+  return (is_fast() ? payload_usage_ : usage_).byte_count >
+         std::max(kUnqueuedInitialBytes, std::max(size_bytes_, measured_size_bytes_) / 2);
 }
 
 TimePoint SendWindow::get_probe_time() const {
@@ -112,7 +114,8 @@ void SendWindow::add_frame(SentFrame frame) {
   if (frame.is_probe) {
     probes_.record_probe();
   } else if (!probes_.is_probing()) {
-    record_usage(frame.time);
+    usage_.record_sample(queued_bytes_, frame.time);
+    payload_usage_.record_sample(queued_bytes_ - age_flight_bytes_, frame.time);
   }
   frames_.push_back(frame);
 }
@@ -269,8 +272,8 @@ void SendWindow::limit_shared_window(const Delivery& delivery, std::ptrdiff_t ne
       std::max(kInitialBytes, idle_size_bytes_ *
                                   compute_idle_delivery_time(delivery.target_delay, network_link_count) /
                                   kIdleDeliveryTime);
-  size_bytes_ = std::min(
-      {size_bytes_, delivery.old_size_bytes + delivery.byte_count, std::max(idle_bytes, 2 * used_bytes_)});
+  size_bytes_ = std::min({size_bytes_, delivery.old_size_bytes + delivery.byte_count,
+                          std::max(idle_bytes, 2 * usage_.byte_count)});
   size_bytes_ = std::clamp(kSharedWindowCount * measured_size_bytes_ / network_link_count, size_bytes_,
                            measured_size_bytes_);
 }
@@ -313,10 +316,10 @@ std::ptrdiff_t SendWindow::get_free_bytes(std::ptrdiff_t limit_bytes) const {
   return free_bytes < std::min(limit_bytes / 4, kMinFreeBytes) ? 0 : free_bytes;
 }
 
-void SendWindow::record_usage(TimePoint now) {
-  if (queued_bytes_ >= used_bytes_ || now >= used_at_ + kUsageHalfLife) {
-    used_bytes_ = std::max(queued_bytes_, used_bytes_ / 2);
-    used_at_ = now;
+void SendWindow::PeakUsage::record_sample(std::ptrdiff_t queued_bytes, TimePoint now) {
+  if (queued_bytes >= byte_count || now >= time + kUsageHalfLife) {
+    byte_count = std::max(queued_bytes, byte_count / 2);
+    time = now;
   }
 }
 

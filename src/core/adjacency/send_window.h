@@ -113,6 +113,14 @@ class SendWindow {
     std::uint64_t number = 0;  // Among the datagrams, or among the frames of the stream.
   };
 
+  // The recent peak of `queued_bytes_`, without probes.
+  struct PeakUsage {
+    void record_sample(std::ptrdiff_t queued_bytes, TimePoint now);
+
+    std::ptrdiff_t byte_count = 0;
+    TimePoint time;
+  };
+
   // What one acknowledgment has shown.
   struct Delivery {
     std::span<const SentFrame> frames;
@@ -141,7 +149,6 @@ class SendWindow {
   void limit_shared_window(const Delivery& delivery, std::ptrdiff_t network_link_count);
   void release_frames(const Delivery& delivery, TimePoint now);
   void update_queued_bytes(TimePoint now, Duration target_delay, std::ptrdiff_t max_drained_bytes);
-  void record_usage(TimePoint now);
 
   std::vector<SentFrame> frames_;               // Not acknowledged yet, oldest first.
   std::uint64_t acknowledged_frame_count_ = 0;  // With the datagrams.
@@ -158,8 +165,8 @@ class SendWindow {
   std::ptrdiff_t unrequested_bytes_ = 0;  // In flight, and sent after the last request for an acknowledgment.
   std::size_t open_request_count_ = 0;
   std::ptrdiff_t idle_size_bytes_ = kInitialBytes;  // What an unused window of a slow link closes to.
-  std::ptrdiff_t used_bytes_ = 0;                   // The recent peak of `queued_bytes_`, without probes.
-  TimePoint used_at_;
+  PeakUsage usage_;
+  PeakUsage payload_usage_;  // Without the ages.
   RoundTripEstimator round_trips_;
   ProbeSchedule probes_;
 };

@@ -7,28 +7,55 @@
 
 #include <algorithm>
 
-#include "core/model/units.h"
+#include "core/model/settings.h"
+#include "core/wire/link_state.pb.h"
 
 namespace pomona {
 
-// A silence limit allows for the lag of a saturated machine itself, so only a far greater one extends it.
-constexpr Duration get_limit_grace(Duration lag_grace) {
-  return std::max<Duration>(lag_grace - std::chrono::milliseconds(500), {});
+// A sender's `lag_grace` lengthens its timers.
+inline void announce_hold_time(wire::Lease& message, const Timers& timers, Duration lag_grace) {
+  if (const Duration hold_time = timers.hold_time + lag_grace; hold_time < Timers{}.hold_time) {
+    message.set_hold_time_ms(
+        static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(hold_time).count()));
+  }
 }
+
+// When short timers need a keepalive between two ticks. Other frames do not postpone such a heartbeat, so
+// that those of all links keep sharing their wake-up.
+class HeartbeatSchedule {
+ public:
+  // Returns whether a frame that leaves at `now` counts as the heartbeat. A tick always does.
+  bool take_heartbeat(TimePoint now, bool is_tick, const Timers& timers, Duration lag_grace) {
+    const Duration interval = timers.keepalive_interval + lag_grace / 4;
+    const bool is_due = is_tick || time_ <= now + interval / 4;
+    time_ =
+        std::min(is_due ? kNever : time_, interval < Timers{}.keepalive_interval ? now + interval : kNever);
+    return is_due;
+  }
+  void set_time(TimePoint time) { time_ = time; }
+  [[nodiscard]] TimePoint get_time() const { return time_; }
+
+ private:
+  TimePoint time_ = kNever;
+};
 
 class SilenceTimer {
  public:
-  // With a `hold_time` of 0, only the lease applies until the next frame. See Adjacency::get_silence_limit.
-  void record_arrival(TimePoint arrival_time, Duration hold_time, bool is_limit = false) {
+  // With a `hold_time` of 0, only the lease applies until the next frame.
+  void record_arrival(TimePoint arrival_time, Duration hold_time) {
     arrival_time_ = arrival_time;
     hold_time_ = hold_time;
-    is_limit_ = is_limit;
     grace_ = next_grace_;
   }
 
-  // The liveness thread sends no more often than the default timers say, so it renews only a limit.
-  void record_thread_arrival(TimePoint arrival_time) {
-    arrival_time_ = is_limit_ ? std::max(arrival_time_, arrival_time) : arrival_time_;
+  // After a lost datagram, the link may lose two more in a row.
+  void record_message(const wire::Lease& message, TimePoint arrival_time, const Timers& timers,
+                      bool has_recent_loss) {
+    const Duration announced_time = std::chrono::milliseconds(message.hold_time_ms());
+    const Duration loss_time = has_recent_loss ? 2 * timers.keepalive_interval : Duration{};
+    const bool is_short = announced_time > Duration{} && announced_time < Timers{}.hold_time;
+    record_arrival(arrival_time,
+                   is_short ? std::max(announced_time, timers.hold_time) + loss_time : Duration{});
   }
 
   // This router was to wake up at `due_time`, and its lag now asks for `grace`. The peer may share its
@@ -43,10 +70,8 @@ class SilenceTimer {
     return extends;
   }
 
-  [[nodiscard]] bool is_limit() const { return is_limit_; }
   [[nodiscard]] TimePoint get_expiry() const {
-    const Duration grace = is_limit_ ? get_limit_grace(grace_) : grace_;
-    return hold_time_ > Duration{} ? arrival_time_ + hold_time_ + grace : kNever;
+    return hold_time_ > Duration{} ? arrival_time_ + hold_time_ + grace_ : kNever;
   }
 
  private:
@@ -54,7 +79,6 @@ class SilenceTimer {
   Duration hold_time_{};
   Duration grace_{};
   Duration next_grace_{};  // It applies from the next arrival.
-  bool is_limit_ = false;
 };
 
 // How late a router's keepalives have left recently.

@@ -27,6 +27,9 @@ struct ListingGroup {
   LivenessSessionId in_session{};
   TimePoint due_time = kNever;  // No get_due_time of `entries` precedes it.
   std::vector<ListingEntry> entries;
+  // A long list leaves in parts, from the last entry to the first, since a removal moves only the last one.
+  std::size_t unlisted_count = 0;
+  TimePoint part_time;  // Of the next part.
 };
 
 class ListingTable {

@@ -10,7 +10,7 @@ using std::chrono::milliseconds;
 // These two bound the rate of keepalives. Without the second, overdue evidence makes the threads of a
 // saturated machine take its cores, which keeps the evidence overdue. See journal/liveness-thread.md.
 constexpr Duration kMinPassInterval = kMinHopAllowance - 2 * kAgeMargin;
-constexpr Duration kSaturatedPassInterval = milliseconds(40);
+constexpr Duration kSaturatedScanInterval = milliseconds(40);
 // A loop that is this late shows a saturated machine, which then counts as such for kSaturationMemoryTime.
 constexpr Duration kSaturatedLoopLag = milliseconds(20);
 constexpr Duration kSaturationMemoryTime = std::chrono::seconds(1);
@@ -18,6 +18,7 @@ constexpr Duration kSaturationMemoryTime = std::chrono::seconds(1);
 // cores.
 constexpr Duration kSaturatedRetryInterval = milliseconds(100);
 constexpr Duration kToleratedThreadLag = milliseconds(2);
+constexpr int kMaxGracePerThreadLag = 1000;
 // A loop this late for its report of expired evidence is urgent.
 constexpr Duration kUrgentReportLag = milliseconds(10);
 
@@ -35,10 +36,14 @@ void LivenessAgent::handle_datagram(LivenessSessionId session, std::string_view 
 }
 
 TimePoint LivenessAgent::update_deadline() {
-  // A wake-up before `earliest_pass_time_` would gain nothing.
-  channel_.set_wakeup_time(due_time_ <= earliest_pass_time_ ? TimePoint::min() : due_time_);
+  // A wake-up before `earliest_scan_time_` would gain nothing.
+  channel_.set_wakeup_time(due_time_ <= earliest_scan_time_ ? TimePoint::min() : due_time_);
   apply_commands();
-  return std::max(due_time_, earliest_pass_time_);
+  return get_deadline();
+}
+
+TimePoint LivenessAgent::get_deadline() const {
+  return std::max(std::min(lease_time_, std::max(due_time_, earliest_scan_time_)), earliest_pass_time_);
 }
 
 void LivenessAgent::apply_commands() {
@@ -103,25 +108,37 @@ LivenessPeer* LivenessAgent::find_peer(LivenessSessionId id) {
 LivenessOutput LivenessAgent::run_pass(TimePoint now, const LoopState& loop) {
   // After the reads. No evidence is then newer than the listing for which it is sent.
   apply_commands();
-  average_lag_ +=
-      (std::clamp(now - std::min(planned_time_, now), Duration{}, kMaxEvidenceAge) - average_lag_) / 8;
+  const RouterLag lag = measure_lag(now, loop);
   if (loop.due_time < now - kSaturatedLoopLag) {
     saturated_until_ = now + kSaturationMemoryTime;
   }
-  earliest_pass_time_ = now + (now < saturated_until_ ? kSaturatedPassInterval : kMinPassInterval);
+  earliest_pass_time_ = now + kMinPassInterval;
+  // A tick that is due soon shares this wake-up.
+  const bool is_tick = now >= earliest_scan_time_ && tick_time_ <= now + kEarlyTickInterval;
+  const bool is_scan = is_tick || now >= std::max(due_time_, earliest_scan_time_);
+  if (is_tick) {
+    schedule_tick(now);
+  }
+  if (is_scan) {
+    earliest_scan_time_ = now + (now < saturated_until_ ? kSaturatedScanInterval : kMinPassInterval);
+    due_time_ = tick_time_;
+  }
 
   LivenessOutput output;
-  const bool is_tick = take_tick(now) && loop.hung_since > now - kMaxHangTime;
-  due_time_ = tick_time_;
+  const bool is_loop_alive = loop.hung_since > now - kMaxHangTime;
+  lease_time_ = kNever;
   for (LivenessPeer& peer : peers_) {
-    output.wakes_loop |= peer.update_state(now, average_lag_ > kToleratedThreadLag);
-    due_time_ = std::min(due_time_, peer.get_lease_deadline());
-    if (is_tick) {
-      peer.begin_keepalive(now);
+    output.wakes_loop |= peer.update_state(now, std::min(planned_time_, now), lag);
+    if (peer.take_heartbeat(now, is_tick) && is_loop_alive) {
+      peer.begin_keepalive(now, /*has_ages=*/is_tick);
     }
+    lease_time_ = std::min(lease_time_, peer.get_lease_deadline());
   }
   for (ListingGroup& group : listings_.get_groups()) {
-    run_group(group, now, is_tick, loop.hung_since, output);
+    if (!continue_list(group, now, loop.hung_since) && is_scan) {
+      run_group(group, now, is_tick && is_loop_alive, loop.hung_since, output);
+    }
+    lease_time_ = std::min(lease_time_, group.unlisted_count > 0 ? group.part_time : kNever);
   }
   for (LivenessPeer& peer : peers_) {
     peer.finish_keepalive(now, scratch_, output.datagrams);
@@ -129,23 +146,57 @@ LivenessOutput LivenessAgent::run_pass(TimePoint now, const LoopState& loop) {
   if (const TimePoint deadline = channel_.get_report_deadline(); deadline != kNever) {
     output.is_loop_urgent = deadline + kUrgentReportLag <= now;
     due_time_ = std::min(due_time_,
-                         output.is_loop_urgent ? now + kSaturatedPassInterval : deadline + kUrgentReportLag);
+                         output.is_loop_urgent ? now + kSaturatedScanInterval : deadline + kUrgentReportLag);
   }
   output.wakes_loop = output.wakes_loop && channel_.post_notification();
-  planned_time_ = std::max(due_time_, earliest_pass_time_);
+  planned_time_ = get_deadline();
   return output;
 }
 
-bool LivenessAgent::take_tick(TimePoint now) {
-  // A tick that is due soon shares this wake-up.
-  if (now + kEarlyTickInterval < tick_time_) {
-    return false;
-  }
+RouterLag LivenessAgent::measure_lag(TimePoint now, const LoopState& loop) {
+  const TimePoint due_time = std::min(planned_time_, now);
+  average_lag_ += (std::min(now - due_time, kMaxEvidenceAge) - average_lag_) / 8;
+  peak_lag_.record_wakeup(due_time, now);
+  return {.silence_grace = peak_lag_.get_grace(),
+          .max_lease_grace = kMaxGracePerThreadLag * std::max(average_lag_ - kToleratedThreadLag, Duration{}),
+          .is_loop_late = loop.due_time < now - Timers{}.keepalive_interval / 2};
+}
+
+void LivenessAgent::schedule_tick(TimePoint now) {
   tick_time_ = kNever;
   for (const LivenessPeer& peer : peers_) {
-    tick_time_ = std::min(tick_time_, now + peer.get_session().keepalive_interval.load());
+    tick_time_ = std::min(tick_time_, now + std::max(peer.get_session().keepalive_interval.load(),
+                                                     Timers{}.keepalive_interval));
+  }
+}
+
+bool LivenessAgent::continue_list(ListingGroup& group, TimePoint now, TimePoint max_evidence) {
+  LivenessPeer* upstream = group.unlisted_count > 0 ? find_peer(group.in_session) : nullptr;
+  if (upstream == nullptr || !upstream->can_list_ages()) {
+    group.unlisted_count = 0;
+    return false;
+  }
+  if (now >= group.part_time) {
+    upstream->begin_keepalive(now);
+    list_part(group, *upstream, now, max_evidence);
+  }
+  if (group.unlisted_count == 0) {
+    due_time_ = std::min(due_time_, std::max(group.due_time, now + kMinAgeRetryInterval));
   }
   return true;
+}
+
+void LivenessAgent::list_part(ListingGroup& group, LivenessPeer& upstream, TimePoint now,
+                              TimePoint max_evidence) {
+  const std::size_t end = std::min(group.unlisted_count, group.entries.size());
+  group.unlisted_count = end - std::min(end, kMaxPartAgeCount);
+  group.part_time = now + kPartInterval;
+  for (ListingEntry& listing : std::span(group.entries).first(end).subspan(group.unlisted_count)) {
+    listing.update_evidence();
+    const TimePoint evidence = std::min({listing.confirmed_at, upstream.get_arrival_time(), max_evidence});
+    upstream.add_age(listing, evidence);
+    listing.listed_evidence = std::max(listing.listed_evidence, evidence);
+  }
 }
 
 void LivenessAgent::run_group(ListingGroup& group, TimePoint now, bool is_tick, TimePoint max_evidence,
@@ -168,14 +219,13 @@ void LivenessAgent::run_group(ListingGroup& group, TimePoint now, bool is_tick, 
     due_time_ = std::min(due_time_, group.due_time == kNever ? kNever : group.due_time - lead_time);
     return;
   }
+  if (is_listing) {
+    group.unlisted_count = upstream->get_max_age_count();
+    list_part(group, *upstream, now, max_evidence);
+  }
   group.due_time = kNever;
   for (ListingEntry& listing : group.entries) {
-    if (is_listing) {
-      listing.update_evidence();
-      const TimePoint evidence = std::min({listing.confirmed_at, upstream->get_arrival_time(), max_evidence});
-      upstream->add_age(listing, evidence);
-      listing.listed_evidence = std::max(listing.listed_evidence, evidence);
-    } else if (is_watching) {
+    if (is_watching) {
       listing.update_evidence();
       watch_listing(listing, now, output);
     }

@@ -32,6 +32,10 @@ class LivenessAgent {
   // A hung loop gets no further keepalives after this time, so its adjacencies end.
   static constexpr Duration kMaxHangTime = std::chrono::seconds(3);
 
+  // A longer list leaves in parts, so that it neither overflows the neighbor's socket nor exceeds 32 Mbit/s.
+  static constexpr std::size_t kMaxPartAgeCount = 4096;
+  static constexpr Duration kPartInterval = std::chrono::milliseconds(6);
+
   explicit LivenessAgent(LivenessChannel& channel) : channel_(channel) {}
 
   // `arrival_time` must not precede the sending of the datagram.
@@ -48,6 +52,10 @@ class LivenessAgent {
   void apply_command(const Listing& listing);
   void apply_command(const liveness_command::RemoveListing& command);
   [[nodiscard]] LivenessPeer* find_peer(LivenessSessionId id);
+  RouterLag measure_lag(TimePoint now, const LoopState& loop);
+  // Continues the list of `group`. Returns false if it has none in progress.
+  bool continue_list(ListingGroup& group, TimePoint now, TimePoint max_evidence);
+  static void list_part(ListingGroup& group, LivenessPeer& upstream, TimePoint now, TimePoint max_evidence);
   // Sends the ages of `group` if they are due, and schedules the next look at them.
   void run_group(ListingGroup& group, TimePoint now, bool is_tick, TimePoint max_evidence,
                  LivenessOutput& output);
@@ -58,8 +66,9 @@ class LivenessAgent {
   static void watch_listing(Listing& listing, TimePoint now, LivenessOutput& output);
   // The next look is due `lead_time` before the evidence reaches its limit.
   void schedule_listing(const Listing& listing, Duration lead_time, TimePoint now);
-  // Returns whether a keepalive is due on every link.
-  bool take_tick(TimePoint now);
+  // A tick sends a keepalive with ages on every link.
+  void schedule_tick(TimePoint now);
+  [[nodiscard]] TimePoint get_deadline() const;
 
   LivenessChannel& channel_;
   std::vector<LivenessSessionId> peer_ids_;  // In ascending order, like `peers_`.
@@ -67,10 +76,13 @@ class LivenessAgent {
   ListingTable listings_;
   wire::LivenessDatagram scratch_;
   TimePoint tick_time_ = kNever;
-  TimePoint due_time_ = kNever;
+  TimePoint due_time_ = kNever;    // Of the next scan, which is a pass that looks at the listings.
+  TimePoint lease_time_ = kNever;  // Of the next pass for a lease, a heartbeat or a part of a list.
+  TimePoint earliest_scan_time_;
   TimePoint earliest_pass_time_;
   TimePoint planned_time_ = kNever;  // For which the last pass has planned the next one.
   Duration average_lag_{};
+  KeepaliveLag peak_lag_;
   TimePoint saturated_until_ = TimePoint::min();
 };
 

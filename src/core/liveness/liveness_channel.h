@@ -15,7 +15,7 @@ namespace pomona {
 // What the send window has measured. The thread's datagrams bypass that window.
 enum class LinkRate : std::uint8_t {
   kBlocked,  // Those of the loop get no answer. The thread sends nothing, unless its own do.
-  kSlow,     // The thread sends nothing, unless its neighbor does.
+  kSlow,     // The thread sends no ages, and renews the lease only while a loop is late.
   kUnknown,  // A loop that waits for a core cannot measure it. The thread sends short lists.
   kFast,
 };
@@ -28,14 +28,17 @@ struct LivenessSession {
   // The loop writes these.
   std::atomic<Duration> keepalive_interval;
   std::atomic<Duration> hold_time;
+  std::atomic<Duration> announced_hold_time;  // If it exceeds `hold_time`.
   std::atomic<LinkRate> link_rate = LinkRate::kSlow;
 
   // The thread writes these.
-  std::atomic<Duration> round_trip;  // These five are those of ThreadLease.
+  std::atomic<Duration> max_grace;  // These are those of ThreadLease.
+  std::atomic<Duration> round_trip;
   std::atomic<TimePoint> expiry;
+  std::atomic<TimePoint> silence_expiry = kNever;
   std::atomic<TimePoint> echo_time;
+  std::atomic<std::uint64_t> peer_timestamp_us;  // It is written after `arrival_time`, and read before it.
   std::atomic<TimePoint> arrival_time;
-  std::atomic<bool> is_punctual = false;
   std::atomic<bool> holds_lease = false;
   std::atomic<bool> relays_ages = false;  // They arrive, so the loop need not send any.
   std::atomic<bool> is_released = false;  // The thread has seen the session's end.

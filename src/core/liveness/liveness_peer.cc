@@ -6,6 +6,7 @@ namespace pomona {
 namespace {
 
 constexpr std::size_t kTaggedAgesPerDatagram = 150;  // An age and its tag take up to 7 bytes.
+constexpr std::size_t kMaxRepeatedAgeCount = 1024;
 constexpr Duration kLossyPathTime = std::chrono::minutes(1);
 // Ages outside the send window could keep a longer queue full, so the loop takes them over for
 // kQueueMemoryTime.
@@ -26,7 +27,7 @@ void LivenessPeer::handle_datagram(const wire::LivenessDatagram& datagram, TimeP
   const wire::Lease& message = datagram.lease();
   const bool is_newest = lease_.is_newest(message);
   if (datagram.ages_size() != datagram.tags_size() || message.datagram_number() == 0 ||
-      !lease_.handle_message(message, arrival_time, get_timers())) {
+      !lease_.handle_message(message, arrival_time, get_lease_timers(get_timers()))) {
     return;
   }
   if (received_number_ > 0 && message.datagram_number() - 1 > received_number_) {
@@ -34,8 +35,11 @@ void LivenessPeer::handle_datagram(const wire::LivenessDatagram& datagram, TimeP
   }
   received_number_ = std::max(received_number_, message.datagram_number());
   if (is_newest) {
-    is_peer_active_ = datagram.is_active();
-    is_peer_late_ = datagram.is_late();
+    silence_.record_message(message, arrival_time, get_timers(), arrival_time < lossy_until_);
+    may_peer_list_ages_ = datagram.may_list_ages();
+    peer_late_until_ =
+        datagram.is_loop_late() ? arrival_time + get_lease_timers(get_timers()).hold_time : peer_late_until_;
+    max_peer_grace_ = std::chrono::milliseconds(datagram.max_grace_ms());
     has_peer_seen_loss_ = datagram.has_seen_loss();
   }
   if (message.echo_timestamp_us() == 0) {
@@ -47,6 +51,7 @@ void LivenessPeer::handle_datagram(const wire::LivenessDatagram& datagram, TimeP
     session_->expiry.store(lease_.get_expiry(), std::memory_order_relaxed);
     session_->echo_time.store(lease_.get_last_echo_time(), std::memory_order_relaxed);
     session_->arrival_time.store(arrival_time, std::memory_order_relaxed);
+    session_->peer_timestamp_us.store(message.timestamp_us(), std::memory_order_release);
   }
   const TimePoint echoed_at = lease_.get_echoed_time(message);
   for (int index = 0; index < datagram.ages_size(); ++index) {
@@ -76,37 +81,53 @@ void LivenessPeer::record_round_trip(TimePoint arrival_time) {
 // of unknown rate, the list doubles while it causes no queue.
 void LivenessPeer::update_max_age_count(TimePoint now) {
   const bool is_queued = now < queued_until_;
-  const LinkRate peer_rate = is_peer_active_ ? LinkRate::kUnknown : LinkRate::kSlow;
+  const LinkRate peer_rate = may_peer_list_ages_ ? LinkRate::kUnknown : LinkRate::kSlow;
   link_rate_ =
       std::max(session_->link_rate.load(), is_queued ? LinkRate::kSlow : std::max(link_rate_, peer_rate));
-  if (is_queued || link_rate_ == LinkRate::kSlow || std::cmp_greater(listing_count_, kMaxAgeCount)) {
+  if (is_queued || link_rate_ == LinkRate::kSlow) {
     max_age_count_ = 0;
   } else if (link_rate_ == LinkRate::kFast) {
-    max_age_count_ = kMaxAgeCount;
+    max_age_count_ = kLabelSpaceSize;
   } else if (max_age_count_ == 0 || (!is_list_complete() && lease_.get_last_echo_time() >= growth_time_)) {
     max_age_count_ = std::max(2 * max_age_count_, kTaggedAgesPerDatagram);
-    growth_time_ = now + session_->keepalive_interval.load();
+    growth_time_ = now + get_lease_timers(get_timers()).keepalive_interval;
   }
 }
 
-bool LivenessPeer::update_state(TimePoint now, bool is_thread_late) {
-  is_thread_late_ = is_thread_late;
-  session_->is_punctual.store(!is_thread_late && !is_peer_late_, std::memory_order_relaxed);
+TimePoint LivenessPeer::get_expiry() const {
+  // A lease starts a round trip before its renewal arrives.
+  const TimePoint expiry = echo_delay_ == Duration::max()
+                               ? TimePoint::min()
+                               : std::max(lease_.get_expiry() + std::min(base_round_trip_, kMaxHoldTime / 2),
+                                          lease_.get_delivery_expiry());
+  // The threads of a slow link have no recent timestamp to echo when a loop becomes late.
+  return link_rate_ == LinkRate::kSlow ? std::max(expiry, peer_late_until_) : expiry;
+}
+
+bool LivenessPeer::update_state(TimePoint now, TimePoint due_time, const RouterLag& lag) {
   const Timers timers = get_timers();
-  is_peer_active_ &= has_arrival_since(now - timers.hold_time);
+  lag_ = lag;
+  silence_.record_lag(due_time, lag.silence_grace, timers.keepalive_interval);
+  const TimePoint silence_expiry = silence_.get_expiry();
+  session_->silence_expiry.store(silence_expiry, std::memory_order_relaxed);
+  session_->max_grace.store(std::max(lag.max_lease_grace, max_peer_grace_), std::memory_order_relaxed);
+  may_peer_list_ages_ &= has_arrival_since(now - get_lease_timers(timers).hold_time);
   update_max_age_count(now);
   can_list_ages_ = max_age_count_ > 0 && has_arrival_since(now - kMaxEvidenceAge);
 
-  // A lease starts a round trip before its renewal arrives.
-  const TimePoint expiry = echo_delay_ == Duration::max()
-                               ? now
-                               : std::max(lease_.get_expiry() + std::min(base_round_trip_, kMaxHoldTime / 2),
-                                          lease_.get_delivery_expiry());
-  lease_deadline_ = now < expiry ? expiry : kNever;
-
-  const Duration max_gap = timers.keepalive_interval * 3 / 2;
+  const TimePoint expiry = std::min(silence_expiry, get_expiry());
+  // A peer that announces a longer hold time also sends less often.
+  const Duration interval =
+      silence_expiry == kNever
+          ? get_lease_timers(timers).keepalive_interval
+          : timers.keepalive_interval +
+                std::max(silence_expiry - get_arrival_time() - timers.hold_time, Duration{}) / 4;
+  const Duration max_gap = interval * 3 / 2;
   const bool relays_ages = can_list_ages_ && is_list_complete() && has_arrival_since(now - max_gap) &&
                            echo_delay_ <= max_gap && now >= lossy_until_ && !has_peer_seen_loss_;
+  // Once datagrams stop, the loop needs time to poll on the stream.
+  lease_deadline_ =
+      std::min(now < expiry ? expiry : kNever, relays_ages ? get_arrival_time() + 2 * interval : kNever);
   if (session_->holds_lease == (now < expiry) && session_->relays_ages == relays_ages) {
     return false;
   }
@@ -123,16 +144,17 @@ bool LivenessPeer::take_late_evidence(TimePoint due_time, TimePoint now) {
   return true;
 }
 
-void LivenessPeer::begin_keepalive(TimePoint now) {
+void LivenessPeer::begin_keepalive(TimePoint now, bool has_ages) {
   const bool is_blocked =
       session_->link_rate == LinkRate::kBlocked && !has_arrival_since(now - kMaxEvidenceAge);
-  is_keepalive_begun_ = !is_blocked && (link_rate_ != LinkRate::kSlow || is_peer_active_);
+  // A second keepalive beside that of the loop can overload a shared bottleneck.
+  const bool is_needed = link_rate_ != LinkRate::kSlow || may_peer_list_ages_ || lag_.is_loop_late ||
+                         now < peer_late_until_ || get_timers() != get_lease_timers(get_timers());
+  is_keepalive_begun_ = is_needed && !is_blocked;
+  has_ages_ = is_keepalive_begun_ && has_ages;
 }
 
 void LivenessPeer::add_age(const Listing& listing, TimePoint evidence) {
-  if (ages_.size() == max_age_count_) {
-    return;
-  }
   ages_.push_back(listing.label << kAgeBitCount | compute_age_ms(evidence, get_arrival_time()));
   tags_.push_back(listing.tag);
 }
@@ -142,10 +164,16 @@ void LivenessPeer::finish_keepalive(TimePoint now, wire::LivenessDatagram& scrat
   if (!std::exchange(is_keepalive_begun_, false)) {
     return;
   }
+  has_ages_ = false;
   scratch.Clear();
   lease_.fill_message(*scratch.mutable_lease(), now);
-  scratch.set_is_active(link_rate_ != LinkRate::kSlow);
-  scratch.set_is_late(is_thread_late_);
+  announce_hold_time(
+      *scratch.mutable_lease(),
+      {.hold_time = std::max(session_->hold_time.load(), session_->announced_hold_time.load())},
+      lag_.silence_grace);
+  scratch.set_may_list_ages(link_rate_ != LinkRate::kSlow);
+  scratch.set_max_grace_ms(static_cast<std::uint32_t>(lag_.max_lease_grace / std::chrono::milliseconds(1)));
+  scratch.set_is_loop_late(lag_.is_loop_late);
   scratch.set_has_seen_loss(now < lossy_until_);
   for (std::size_t first = 0; first == 0 || first < ages_.size(); first += kTaggedAgesPerDatagram) {
     const std::size_t end = std::min(first + kTaggedAgesPerDatagram, ages_.size());
@@ -155,7 +183,7 @@ void LivenessPeer::finish_keepalive(TimePoint now, wire::LivenessDatagram& scrat
     datagrams.push_back({session_->id, scratch.SerializeAsString()});
     // Lost ages can expire on a long path before the next ones arrive. Copies would overflow a socket
     // further.
-    if (has_peer_seen_loss_ && link_rate_ == LinkRate::kFast && ages_.size() <= kMaxAgeCount / 8) {
+    if (has_peer_seen_loss_ && link_rate_ == LinkRate::kFast && ages_.size() <= kMaxRepeatedAgeCount) {
       datagrams.push_back(datagrams.back());
     }
   }

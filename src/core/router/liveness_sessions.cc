@@ -21,9 +21,10 @@ void LivenessSessions::update_link(LinkId link) {
 
 void LivenessSessions::open_session(Adjacency& adjacency) {
   const LinkId link = adjacency.get_link();
-  const Timers timers = get_lease_timers(adjacency.get_negotiated_timers());
+  const Timers timers = adjacency.get_negotiated_timers();
+  // The timestamps of the loop and of the thread count from the same time.
   LivenessSession& session =
-      channel_.open_session(context_.now.monotonic, timers.keepalive_interval, timers.hold_time);
+      channel_.open_session(adjacency.get_connection_time(), timers.keepalive_interval, timers.hold_time);
   adjacency.set_liveness_session(session.id);
   evidence_.set_session(link, session.id);
   if (const LivenessSession* old_session = std::exchange(sessions_[link], &session)) {
@@ -41,18 +42,21 @@ LinkRate LivenessSessions::get_link_rate(const Adjacency& adjacency) const {
 }
 
 void LivenessSessions::exchange_state(Adjacency& adjacency, LivenessSession& session) {
-  const Timers timers = get_lease_timers(adjacency.get_negotiated_timers());
+  const Timers timers = adjacency.get_negotiated_timers();
   session.keepalive_interval.store(timers.keepalive_interval, std::memory_order_relaxed);
   session.hold_time.store(timers.hold_time, std::memory_order_relaxed);
+  session.announced_hold_time.store(adjacency.choose_announced_timers().hold_time, std::memory_order_relaxed);
   session.link_rate.store(get_link_rate(adjacency), std::memory_order_relaxed);
   // The thread writes the flags last.
   const ThreadLease lease{
       .is_held = session.holds_lease,
       .is_relayed = session.relays_ages && !adjacency.needs_own_ages(context_.now.monotonic),
-      .is_punctual = session.is_punctual,
+      .max_grace = session.max_grace,
       .round_trip = session.round_trip,
       .expiry = session.expiry,
+      .silence_expiry = session.silence_expiry,
       .echo_time = session.echo_time,
+      .peer_timestamp_us = session.peer_timestamp_us,
       .arrival_time = session.arrival_time};
   adjacencies_.set_thread_lease(adjacency, lease);
   evidence_.set_relayed(adjacency.get_link(), lease.is_relayed);

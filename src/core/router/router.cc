@@ -225,14 +225,6 @@ StatusView Router::get_status() {
   return status;
 }
 
-Duration Router::get_stall_timeout() const {
-  return modules_->link_state.get_adjacencies().get_stall_timeout();
-}
-
-void Router::enable_stall_notices() {
-  modules_->link_state.get_adjacencies().enable_stall_notices();
-}
-
 LivenessChannel& Router::enable_liveness_thread() {
   return modules_->liveness.enable_thread();
 }

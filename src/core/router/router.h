@@ -110,11 +110,6 @@ class Router {
   [[nodiscard]] TimePoint get_last_failure_time() const;
   // When a failure last began an outage of an own tunnel.
   [[nodiscard]] TimePoint get_last_outage_time() const;
-  // A host that is this late for Output::read_deadline may send an empty datagram on each link, after which
-  // the neighbors wait longer. See docs/protocol/keepalives.md#stall-notices.
-  [[nodiscard]] Duration get_stall_timeout() const;
-  // The host always does so. Neighbors then detect this router's silence in time under any load.
-  void enable_stall_notices();
   // Precedes the first slice. The host runs a LivenessAgent on the result, which lives as long as the router.
   [[nodiscard]] LivenessChannel& enable_liveness_thread();
   [[nodiscard]] const RouterSettings& get_settings() const;

@@ -154,7 +154,8 @@ void Router::Modules::receive_datagram(LinkId link, std::string_view bytes, Time
 
 void Router::Modules::update_evidence_link(LinkId link) {
   liveness.update_link(link);
-  signaling.get_evidence().set_timing(link, link_state.get_timing(link));
+  signaling.get_evidence().set_timing(
+      link, link_state.get_adjacencies().find_adjacency(link)->get_evidence_timing());
 }
 
 void Router::Modules::receive_ages(LinkId link, const wire::Frame& frame) {

@@ -24,7 +24,6 @@ RouterHost::RouterHost(Poller& poller, Transport& transport, const RouterSetting
       router_(settings, stored_state, draw_seed(), read_clocks()),
       liveness_(poller, router_.enable_liveness_thread(), transport.get_liveness_socket()),
       storage_(std::move(store), make_storage_callbacks()) {
-  router_.enable_stall_notices();
   router_.set_abandonment_check([this](RequestId request) {
     const auto& is_abandoned = reply_handlers_.at(request).is_abandoned;
     return is_abandoned && is_abandoned();
@@ -110,7 +109,6 @@ void RouterHost::begin_slice() {
     }
   }
   router_.begin_slice(now);
-  slice_start_ = now.monotonic;
   for (const StreamEvent& event : events) {
     if (const auto* link = std::get_if<LinkId>(&event.stream)) {
       deliver_link_event(*link, event);
@@ -185,7 +183,6 @@ void RouterHost::finish_slice() {
   const UnixTime end_time = read_wall_clock();
   // Frames go first: everything below then runs during their propagation delay.
   send_frames(output);
-  transport_.set_keepalive_deadline(std::max(read_deadline_, slice_start_), router_.get_stall_timeout());
   if (output.has_new_replica_names) {
     transport_.select_replicas(router_.get_replica_names());
   }

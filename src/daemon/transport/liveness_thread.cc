@@ -22,6 +22,8 @@ namespace {
 // More datagrams in one read could soon overflow the socket, so arrivals wake the thread for
 // kPromptReadingTime.
 constexpr std::size_t kMaxDeferredDatagramCount = 32;
+// So do more bytes within half of a keepalive interval, since the parts of a long list arrive one by one.
+constexpr std::uint64_t kMaxDeferredBytes = 64 << 10;
 constexpr Duration kPromptReadingTime = std::chrono::seconds(1);
 // After an invalid datagram, arrivals do not wake the thread for this long. So a flood cannot starve the
 // loop.
@@ -87,19 +89,27 @@ class LivenessThread::Worker {
   }
 
   void read_datagrams() {
-    std::erase_if(incoming_, [this, now = read_monotonic_clock()](const HeldDatagram& held) {
+    const TimePoint now = read_monotonic_clock();
+    std::erase_if(incoming_, [this, now](const HeldDatagram& held) {
       if (held.due_time <= now) {
         agent_.handle_datagram(held.datagram.session, held.datagram.bytes, held.due_time);
       }
       return held.due_time <= now;
     });
     for (const pollfd& socket : std::span(descriptors_).subspan(kFirstSocketIndex)) {
-      const auto handle = [this](auto datagram, const auto& source, TimePoint now) {
-        handle_datagram(datagram, source, now);
+      const auto handle = [this](auto datagram, const auto& source, TimePoint read_time) {
+        handle_datagram(datagram, source, read_time);
       };
       if (receive_datagrams(socket.fd, counters_, handle) > kMaxDeferredDatagramCount) {
-        prompt_reading_end_ = read_monotonic_clock() + kPromptReadingTime;
+        prompt_reading_end_ = now + kPromptReadingTime;
       }
+    }
+    if (counters_.bytes_received > interval_start_bytes_ + kMaxDeferredBytes) {
+      prompt_reading_end_ = now + kPromptReadingTime;
+    }
+    if (now >= interval_end_) {
+      interval_end_ = now + Timers{}.keepalive_interval / 2;
+      interval_start_bytes_ = counters_.bytes_received;
     }
   }
 
@@ -220,6 +230,8 @@ class LivenessThread::Worker {
   DatagramBatch batch_;
   TransportCounters counters_;
   TimePoint prompt_reading_end_;
+  TimePoint interval_end_;
+  std::uint64_t interval_start_bytes_ = 0;
   TimePoint flood_pause_end_;
   std::minstd_rand random_{std::random_device()()};
   sigset_t wait_mask_{};

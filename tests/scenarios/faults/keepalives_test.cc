@@ -43,7 +43,14 @@ class Keepalives : public Scenario {
     return time;
   }
 
-  // The simulator has no thread beside a router, so the notice follows the next keepalive on the link ab.
+  // As with protocol version 3, the liveness threads exchange nothing.
+  void start_link_without_threads(const LinkTimers& timers = {}) {
+    start_network({{.name = "ab", .timers = timers}});
+    get_network().set_liveness_hook([](const std::string& /*router*/, std::string& bytes) { bytes.clear(); });
+    run_for(3s);
+  }
+
+  // Only routers of that version send the notice. It follows the next keepalive on the link ab.
   void announce_stall(const std::string& sender) {
     bool has_sent_notice = false;
     get_network().set_output_hook([&](const std::string& router, Output& output) {
@@ -305,8 +312,7 @@ TEST_F(Keepalives, EachLinkDetectsSilenceWithItsOwnTimers) {
 }
 
 TEST_F(Keepalives, StallNoticeSuspendsAShortHoldTimeUntilTheNextFrame) {
-  start_network({{.name = "ab", .timers = kFastTimers}});
-  run_for(3s);
+  start_link_without_threads(kFastTimers);
 
   announce_stall("b");
   apply_action(PauseRouterAction{"b"});
@@ -318,11 +324,8 @@ TEST_F(Keepalives, StallNoticeSuspendsAShortHoldTimeUntilTheNextFrame) {
   EXPECT_LE(measure_detection("ab"), 61ms);
 }
 
-// It applies to a link whose liveness threads exchange nothing.
 TEST_F(Keepalives, StallNoticeExtendsALeaseByThreeSeconds) {
-  start_network({{"ab"}});
-  get_network().set_liveness_hook([](const std::string& /*router*/, std::string& bytes) { bytes.clear(); });
-  run_for(3s);
+  start_link_without_threads();
 
   announce_stall("b");
   apply_action(PauseRouterAction{"b"});
@@ -334,8 +337,7 @@ TEST_F(Keepalives, StallNoticeExtendsALeaseByThreeSeconds) {
 }
 
 TEST_F(Keepalives, StallNoticeDelaysNoDetectionOnceTheLinkHasWorkedAgain) {
-  start_network({{"ab"}});
-  run_for(3s);
+  start_link_without_threads();
 
   announce_stall("b");
   run_for(410ms);

@@ -39,6 +39,45 @@ TEST_F(LivenessThreadTest, LoopsThatWaitForACoreKeepTunnelsAndAdjacencies) {
   }
 }
 
+TEST_F(LivenessThreadTest, SlowLinkOutlastsALateLoop) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    start_network({{.name = "ab", .delay = 50ms}}, {}, {.seed = seed});
+    cut_link("ab");
+    get_network().set_link_conditions("ab", {.rate_kbps = 64});
+    repair_link("ab");
+    run_for(5s + seed * 21ms);
+    stall_loops("b", 3500ms);
+    run_for(8s);
+    EXPECT_EQ(get_counter("a", "relayed_links"), 0);
+    EXPECT_EQ(get_counter("a", "adjacency_losses"), 1) << "seed " << seed;
+    TearDown();
+  }
+}
+
+TEST_F(LivenessThreadTest, ShortTimersOutlastLateLoopsAndIgnoreTheirLag) {
+  start_chain(2, {.timers = {.keepalive_interval = 20ms, .hold_time = 60ms}});
+  for (const Duration stall : {2000ms, 90ms, 90ms}) {
+    stall_loops("abc", stall);
+    run_for(stall + 1ms);
+  }
+  EXPECT_EQ(get_counter("b", "adjacency_losses"), 0);
+  cut_link("bc", CutMode::kSilent);
+  run_for(63ms);
+  EXPECT_EQ(get_counter("b", "adjacency_losses"), 1);
+  repair_link("bc");
+}
+
+TEST_F(LivenessThreadTest, IdleLoopsOnlyRepeatTheirDigests) {
+  for (const Timers& timers : {Timers{}, Timers{.keepalive_interval = 20ms, .hold_time = 60ms}}) {
+    start_chain(1, {.timers = timers});
+    run_for(5s);
+    const std::uint64_t initial_count = get_counter("a", "keepalives_sent");
+    run_for(20s);
+    EXPECT_LE(get_counter("a", "keepalives_sent") - initial_count, 10);
+    TearDown();
+  }
+}
+
 TEST_F(LivenessThreadTest, LateHeadEndFindsRecentEvidence) {
   start_chain(3);
   stall_loops("a", 5s);

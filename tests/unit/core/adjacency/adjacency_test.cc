@@ -168,32 +168,29 @@ TEST_F(AdjacencyTest, AgesOfADatagramWaitForTheSignalingThatWasSentBeforeIt) {
   EXPECT_THAT(near_end.take_early_ages().at(0).ages, testing::ElementsAre(7));
 }
 
-TEST_F(AdjacencyTest, LeaseGraceDoesNotExtendTheSilenceOfAPeerThatSendsStallNotices) {
-  while (near_end.needs_frame(now) || far_end.needs_frame(now)) {
-    exchange_frames();
-  }
-  const auto run_late_tick = [this](bool has_stall_notices) {
-    for (const auto& [sender, receiver] : {std::pair(&near_end, &far_end), std::pair(&far_end, &near_end)}) {
-      sender->record_lag(now, 500ms);
-      sender->handle_keepalive_tick({3s}, /*is_overloaded=*/false, has_stall_notices);
-      exchange_frames();
-      std::vector<LinkFrame> datagrams;
-      sender->add_due_datagram(now, datagrams);
-      wire::Frame frame;
-      ASSERT_TRUE(frame.ParseFromString(datagrams.at(0).bytes) && receiver->handle_datagram(frame, now));
-    }
-  };
-  run_late_tick(/*has_stall_notices=*/false);
-  run_late_tick(/*has_stall_notices=*/false);
+TEST_F(AdjacencyTest, OnlyTheLagOfTheThreadsLengthensALeaseThatTheyRenew) {
+  exchange_frames();
+  near_end.handle_keepalive_tick({3s});
   EXPECT_GT(near_end.get_expiry(), now + 3s);
 
-  run_late_tick(/*has_stall_notices=*/true);
-  EXPECT_EQ(near_end.get_expiry(), now + 1200ms);
-  near_end.record_lag(now, 800ms);
-  EXPECT_EQ(near_end.get_expiry(), now + 1500ms);
+  near_end.set_thread_lease({.expiry = now + 800ms, .arrival_time = now}, now);
+  EXPECT_EQ(near_end.get_expiry(), now + 800ms);
+  near_end.set_thread_lease({.max_grace = 500ms, .expiry = now + 800ms, .arrival_time = now}, now);
+  EXPECT_EQ(near_end.get_expiry(), now + 1300ms);
+}
 
-  near_end.handle_stall_notice(now + 400ms);
-  EXPECT_GT(near_end.get_expiry(), now + 3s);
+TEST_F(AdjacencyTest, AgesOfAFrameCountFromTheLatestTimestampOfTheThread) {
+  exchange_frames();
+  const TimePoint send_time = now + 5s;
+  now += 6s;
+  const auto timestamp_us =
+      static_cast<std::uint64_t>((send_time - near_end.get_connection_time()).count()) + 1;
+  far_end.set_thread_lease({.peer_timestamp_us = timestamp_us, .arrival_time = send_time + 5ms}, now);
+  EXPECT_EQ(far_end.get_evidence_timing().received_at, send_time + 5ms);
+
+  wire::Frame frame = take_frame(far_end);
+  ASSERT_TRUE(near_end.handle_frame(frame, now));
+  EXPECT_EQ(near_end.get_evidence_timing().echoed_at, send_time);
 }
 
 TEST(SilenceTimerTest, LowerGraceAppliesOnlyFromTheNextArrival) {
@@ -212,20 +209,6 @@ TEST(SilenceTimerTest, LowerGraceAppliesOnlyFromTheNextArrival) {
 TEST_F(AdjacencyTest, AcceptsOverlappingVersionRange) {
   EXPECT_EQ(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_max_version(kLaterVersion); }), "");
   EXPECT_EQ(near_end.get_protocol_version(), kMaxProtocolVersion);
-}
-
-TEST(AdjacencyTableTest, StallTimeoutFollowsTheLeastSlackAndTheLag) {
-  Context context;
-  const LinkTimers short_timers{.keepalive_interval_ms = 20, .hold_time_ms = 80};
-  AdjacencyTable table(context, {.name = "a",
-                                 .links = {{.name = "ab", .neighbor = "b"},
-                                           {.name = "ac", .neighbor = "c", .timers = short_timers}}});
-  EXPECT_EQ(table.get_stall_timeout(), 20ms);
-
-  context.now.monotonic = table.get_next_deadline() + 100ms;
-  table.expire_leases();
-
-  EXPECT_EQ(table.get_stall_timeout(), 200ms);
 }
 
 TEST_F(AdjacencyTest, IncompatiblePeerStillGetsTheHello) {

@@ -145,24 +145,47 @@ TEST_F(LivenessAgentTest, OverdueEvidenceOnASaturatedMachineTakesAtMost25Keepali
   EXPECT_LE(downstream.sent_datagrams.size(), 23);
 }
 
-TEST_F(LivenessAgentTest, LongestListFitsItsDatagramsAndALongerOneIsLeftToTheLoop) {
-  for (Label index = 0; index < LivenessPeer::kMaxAgeCount; ++index) {
-    list_tail_end(kLabelSpaceSize - 1 - index, UINT16_MAX);
+TEST_F(LivenessAgentTest, LongListLeavesInPartsAndRemovalsMakeNoLabelMissItsTurn) {
+  constexpr Label kLabelCount = 8 * LivenessAgent::kMaxPartAgeCount;
+  constexpr Label kFirstLabel = kLabelSpaceSize - kLabelCount;
+  for (Label index = 0; index < kLabelCount; ++index) {
+    list_tail_end(kFirstLabel + index, UINT16_MAX);
   }
   run_for(1s);
+  for (Label index = 0; index < kLabelCount; index += 2) {
+    downstream.channel.remove_listing(kFirstLabel + index);
+    if (index % 32 == 0) {
+      downstream.sent_datagrams.clear();
+      run_for(1ms);
+      ASSERT_LE(downstream.sent_datagrams.size(), 28);
+      ASSERT_TRUE(std::ranges::all_of(downstream.sent_datagrams, [](const std::string& datagram) {
+        return datagram.size() <= kMaxLinkDatagramBytes;
+      }));
+    }
+    for (Label other = 1; index % 2048 == 0 && other < kLabelCount; other += 2) {
+      ASSERT_GT(find_evidence(UINT16_MAX, kFirstLabel + other), now - 450ms);
+    }
+  }
   EXPECT_TRUE(downstream.session.relays_ages);
-  EXPECT_GT(find_evidence(UINT16_MAX, kLabelSpaceSize - 1), now - 450ms);
-  EXPECT_LE(std::ranges::max(downstream.sent_datagrams, {}, &std::string::size).size(),
-            kMaxLinkDatagramBytes);
-  list_tail_end(kLabel, 1);
-  run_for(201ms);
-  EXPECT_FALSE(downstream.session.relays_ages);
-  EXPECT_TRUE(upstream.session.holds_lease);
 }
 
-TEST_F(LivenessAgentTest, SlowLinkGetsNoDatagrams) {
+TEST_F(LivenessAgentTest, SlowLinkGetsDatagramsOnlyWhileALoopIsLate) {
   upstream.session.link_rate = downstream.session.link_rate = LinkRate::kSlow;
   list_tail_end(kLabel, 1);
+  run_for(2s);
+  EXPECT_TRUE(upstream.sent_datagrams.empty() && downstream.sent_datagrams.empty());
+
+  downstream.loop.due_time = now;
+  run_for(500ms);
+  EXPECT_TRUE(upstream.session.holds_lease);
+  run_for(2s);
+  EXPECT_TRUE(upstream.session.holds_lease && downstream.session.holds_lease);
+  EXPECT_EQ(find_evidence(1), TimePoint::min());
+
+  downstream.loop = {};
+  run_for(1s);
+  upstream.sent_datagrams.clear();
+  downstream.sent_datagrams.clear();
   run_for(2s);
   EXPECT_TRUE(upstream.sent_datagrams.empty() && downstream.sent_datagrams.empty());
 }

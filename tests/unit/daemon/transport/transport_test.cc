@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 
 #include <csignal>
+#include <set>
 #include <thread>
 
 #include "daemon/transport/clock.h"
@@ -391,39 +392,31 @@ TEST_F(RemoteLink, DatagramWakesItsReceiver) {
   EXPECT_THAT(b.events, ElementsAre("datagram: keepalive"));
 }
 
-TEST_F(RemoteLink, StalledEventLoopSendsOneNoticeUnlessTheLinkIsCut) {
+TEST_F(RemoteLink, OnlyOneLivenessPathGetsTheKeysOfAConnection) {
   connect_hosts();
-  for (const EmulationState state : {EmulationState::kUp, EmulationState::kUp, EmulationState::kSilent}) {
-    a.transport->set_keepalive_deadline(read_monotonic_clock() + 1h, 10ms);
-    for (int count = 0; count < 100; ++count) {  // More than the replay window.
-      a.send_datagram(link, "keepalive");
-    }
-    run_for(20ms);
-    b.events.clear();
-    a.transport->set_emulation_state(link, state);
-    a.transport->set_keepalive_deadline(read_monotonic_clock(), 10ms);
-    a.is_stalled = true;
-    const bool is_up = state == EmulationState::kUp;
-    run_until([&] { return !is_up || !b.events.empty(); });
-    run_for(100ms);
-    a.is_stalled = false;
+  const auto seal_first_datagram = [](LivenessPath& path) {
+    std::string bytes;
+    path.sealer.seal_datagram({.payload = "equal payload"}, bytes);
+    return bytes;
+  };
+  const auto path = a.transport->open_liveness_path(link, LivenessSessionId{1});
+  const auto peer_path = b.transport->open_liveness_path(link, LivenessSessionId{1});
+  ASSERT_TRUE(path != nullptr && peer_path != nullptr);
+  EXPECT_EQ(a.transport->open_liveness_path(link, LivenessSessionId{2}), nullptr);
 
-    EXPECT_EQ(b.events, std::vector<std::string>(is_up ? 1 : 0, "datagram: "));
+  a.transport->close_stream(link);
+  std::shared_ptr<LivenessPath> next_path;
+  ASSERT_TRUE(run_until([&] {
+    next_path = next_path ? next_path : a.transport->open_liveness_path(link, LivenessSessionId{3});
+    return next_path != nullptr;
+  }));
+
+  // All three have the same sequence number, so equal ciphertexts would show a repeated key and nonce.
+  std::set<std::string> ciphertexts;
+  for (LivenessPath* sender : {path.get(), peer_path.get(), next_path.get()}) {
+    ciphertexts.insert(seal_first_datagram(*sender).substr(kDatagramEnvelopeBytes - 16, 13));
   }
-  EXPECT_EQ(b.transport->get_counters().datagrams_rejected, 0);
-}
-
-TEST_F(RemoteLink, LongStallReportsItsNoticeToItsOwnRouter) {
-  connect_hosts();
-  a.transport->set_keepalive_deadline(read_monotonic_clock(), 10ms);
-  a.is_stalled = true;
-  ASSERT_TRUE(run_until([&] { return !b.events.empty(); }));
-  run_for(300ms);
-
-  a.transport->read_datagrams();
-  a.run_once();
-
-  EXPECT_THAT(a.events, ElementsAre("datagram: "));
+  EXPECT_EQ(ciphertexts.size(), 3);
 }
 
 // The relay has the UDP port of b, which reads its datagrams from another one.
