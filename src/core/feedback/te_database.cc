@@ -16,13 +16,15 @@ using std::chrono::milliseconds;
 constexpr Duration kFeedbackLifetime = milliseconds(300);
 // Bandwidth that an owner has reported as freed stays known while the other owners of a path are asked.
 constexpr Duration kFreedBandwidthLifetime = std::chrono::seconds(2);
+// Fewer scarcity reports in a row show only single refusals.
+constexpr std::size_t kMinContentionReportCount = 16;
 constexpr Duration kExpirySweepInterval = milliseconds(50);
 constexpr Duration kPrepareDelay = milliseconds(300);
 // For each router that the graph has gained. So a database that is being loaded must stop growing for a
 // while, and one new router delays nothing.
 constexpr Duration kSearchDelayPerNewRouter = std::chrono::microseconds(50);
-// More failures at once than any conduit explains. It bounds the cost of a diagnosis.
-constexpr std::size_t kMaxFailureCount = 128;
+// Holds the links around a lost machine, and bounds the cost of a diagnosis.
+constexpr std::size_t kMaxFailureCount = 1024;
 
 }  // namespace
 
@@ -65,7 +67,7 @@ void TeDatabase::update_own_edges() {
       bandwidth_.clear_observed(edge);
     }
     // An own edge may have the index of another router's removed edge.
-    std::ranges::for_each(own_edges_, [this](EdgeIndex edge) { observation_expiries_.erase(edge); });
+    std::ranges::for_each(own_edges_, [this](EdgeIndex edge) { observations_.erase(edge); });
   }
   for (const EdgeIndex edge : own_edges_) {
     const LinkLedger* link = ledger_.find_link(graph_.get_details(edge).link);
@@ -185,15 +187,40 @@ void TeDatabase::record_samples(std::span<const EdgeIndex> edges, const Bandwidt
   }
 }
 
-bool TeDatabase::record_report(RouterId owner, LinkId link, Mbps free_mbps) {
+EdgeIndex TeDatabase::find_edge(RouterId owner, LinkId link) const {
   const NodeIndex node = graph_.find_node(owner);
-  const EdgeIndex edge = node == kNoNode ? kNoEdge : graph_.find_edge(node, link);
-  if (edge == kNoEdge) {
-    return false;
-  }
+  return node == kNoNode ? kNoEdge : graph_.find_edge(node, link);
+}
+
+bool TeDatabase::record_report(RouterId owner, LinkId link, Mbps free_mbps) {
+  const EdgeIndex edge = find_edge(owner, link);
+  return edge != kNoEdge && record_report(edge, free_mbps);
+}
+
+bool TeDatabase::record_report(EdgeIndex edge, Mbps free_mbps) {
   const Mbps assumed_mbps = bandwidth_.get_free_mbps(edge);
   record_observation(edge, free_mbps);
   return bandwidth_.get_free_mbps(edge) > assumed_mbps;
+}
+
+bool TeDatabase::record_scarcity(RouterId owner, LinkId link, Mbps free_mbps, TimePoint origin_time) {
+  const EdgeIndex edge = find_edge(owner, link);
+  if (edge == kNoEdge || is_own_edge(edge)) {
+    return false;
+  }
+  const TimePoint now = context_.now.monotonic;
+  const bool continues_series = now < std::exchange(last_report_time_, now) + kFeedbackLifetime;
+  series_report_count_ = continues_series ? series_report_count_ + 1 : 1;
+  if (series_report_count_ >= kMinContentionReportCount) {
+    contention_end_time_ = now + kFeedbackLifetime;
+  }
+  observations_[edge].scarcity = {origin_time + get_scarcity_lifetime(), free_mbps,
+                                  graph_.get_edge(edge).free_mbps};
+  return record_report(edge, free_mbps);
+}
+
+Duration TeDatabase::get_scarcity_lifetime() const {
+  return settings_.timers.bandwidth_pacing_interval * 3 / 2;
 }
 
 void TeDatabase::handle_ledger_reply(const wire::LedgerReply& reply) {
@@ -284,20 +311,8 @@ void TeDatabase::expire_feedback() {
   if (now < next_expiry_) {
     return;
   }
-  absl::erase_if(observation_expiries_, [&](const auto& observation) {
-    const auto [edge, expiry] = observation;
-    if (expiry > now) {
-      return false;
-    }
-    std::array<Mbps, kPriorityCount> observed_mbps{};
-    for (Priority priority = 0; priority < kPriorityCount; ++priority) {
-      observed_mbps[priority] = bandwidth_.get_unreserved_mbps(edge, priority);
-    }
-    bandwidth_.clear_observed(edge);
-    for (Priority priority = 0; priority < kPriorityCount; ++priority) {
-      has_feedback_expired_ |= bandwidth_.get_unreserved_mbps(edge, priority) > observed_mbps[priority];
-    }
-    return true;
+  absl::erase_if(observations_, [&](const auto& entry) {
+    return entry.second.expiry <= now && expire_observation(entry.first, entry.second.scarcity);
   });
   if (std::erase_if(failures_, [&](const LinkFailure& failure) {
         return failure.time + kFeedbackLifetime <= now;
@@ -307,9 +322,26 @@ void TeDatabase::expire_feedback() {
   }
   // An expiry wakes blocked setups. Without jitter, two that blocked each other would collide again each
   // time.
-  next_expiry_ = observation_expiries_.empty() && failures_.empty()
+  next_expiry_ = observations_.empty() && failures_.empty()
                      ? kNever
                      : now + kExpirySweepInterval / 2 + context_.draw_jitter(kExpirySweepInterval);
+}
+
+bool TeDatabase::expire_observation(EdgeIndex edge, const Scarcity& scarcity) {
+  // A record that has arrived after the report may still be older, unless it shows an increase.
+  const Mbps advertised_mbps = graph_.get_edge(edge).free_mbps;
+  const bool keeps_report = has_contention() && context_.now.monotonic < scarcity.expiry &&
+                            scarcity.free_mbps < advertised_mbps &&
+                            advertised_mbps <= scarcity.advertised_mbps;
+  std::array<Mbps, kPriorityCount> observed_mbps{};
+  for (Priority priority = 0; priority < kPriorityCount; ++priority) {
+    observed_mbps[priority] = bandwidth_.get_unreserved_mbps(edge, priority);
+  }
+  keeps_report ? bandwidth_.set_observed(edge, scarcity.free_mbps) : bandwidth_.clear_observed(edge);
+  for (Priority priority = 0; priority < kPriorityCount; ++priority) {
+    has_feedback_expired_ |= bandwidth_.get_unreserved_mbps(edge, priority) > observed_mbps[priority];
+  }
+  return !keeps_report;
 }
 
 bool TeDatabase::rebuild_index_if_due() {
@@ -331,7 +363,7 @@ void TeDatabase::record_observation(EdgeIndex edge, Mbps free_mbps) {
 
 void TeDatabase::set_observation_lifetime(EdgeIndex edge, Duration lifetime) {
   const TimePoint expiry = context_.now.monotonic + lifetime;
-  observation_expiries_[edge] = expiry;
+  observations_[edge].expiry = expiry;
   next_expiry_ = std::min(next_expiry_, expiry);
 }
 

@@ -63,6 +63,14 @@ class TeDatabase {
   void record_samples(std::span<const EdgeIndex> edges, const BandwidthSamples& samples);
   // Returns whether `free_mbps` is more than this router had assumed.
   bool record_report(RouterId owner, LinkId link, Mbps free_mbps);
+  // The same for a scarcity report, which its owner corrects for get_scarcity_lifetime(). So during
+  // contention, it outlasts other feedback.
+  bool record_scarcity(RouterId owner, LinkId link, Mbps free_mbps, TimePoint origin_time);
+  // By then, even the record of a late owner has arrived.
+  [[nodiscard]] Duration get_scarcity_lifetime() const;
+  // Until this time, a series of scarcity reports shows that many setups compete for full links.
+  [[nodiscard]] TimePoint get_contention_end_time() const { return contention_end_time_; }
+  [[nodiscard]] bool has_contention() const { return context_.now.monotonic < contention_end_time_; }
   [[nodiscard]] std::uint64_t get_ledger_reply_count() const {
     return ledger_reply_count_ + topology_poll_.get_result_count();
   }
@@ -111,10 +119,26 @@ class TeDatabase {
   [[nodiscard]] TimePoint get_loading_end_time() const { return loading_end_time_; }
 
  private:
+  // The latest scarcity report of an edge.
+  struct Scarcity {
+    TimePoint expiry = TimePoint::min();
+    Mbps free_mbps = 0;
+    Mbps advertised_mbps = 0;  // When the report arrived.
+  };
+
+  struct Observation {
+    TimePoint expiry;
+    Scarcity scarcity;
+  };
+
+  // Returns whether the edge is back at its advertised bandwidth.
+  bool expire_observation(EdgeIndex edge, const Scarcity& scarcity);
   void handle_ledger_reply(const wire::LedgerReply& reply);
   [[nodiscard]] bool is_own_edge(EdgeIndex edge) const {
     return graph_.get_node(graph_.get_edge(edge).from).id == own_id_;
   }
+  [[nodiscard]] EdgeIndex find_edge(RouterId owner, LinkId link) const;
+  bool record_report(EdgeIndex edge, Mbps free_mbps);
   void record_observation(EdgeIndex edge, Mbps free_mbps);
   void set_observation_lifetime(EdgeIndex edge, Duration lifetime);
   void update_own_edges();
@@ -137,7 +161,10 @@ class TeDatabase {
   // ledger.
   std::vector<EdgeIndex> own_edges_;
   std::pair<std::uint64_t, std::uint64_t> own_edge_versions_;
-  absl::flat_hash_map<EdgeIndex, TimePoint> observation_expiries_;  // For the edges of other routers.
+  absl::flat_hash_map<EdgeIndex, Observation> observations_;  // For the edges of other routers.
+  TimePoint last_report_time_ = TimePoint::min();
+  std::size_t series_report_count_ = 0;  // Since the last gap between two scarcity reports.
+  TimePoint contention_end_time_ = TimePoint::min();
   std::vector<LinkFailure> failures_;
   std::uint64_t failure_count_ = 0;
   TimePoint last_failure_time_ = TimePoint::min();

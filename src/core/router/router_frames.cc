@@ -106,7 +106,8 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
     if (frame->has_repair_feedback()) {
       restoration.handle_feedback(frame->repair_feedback());
     }
-    if (frame->has_scarcity_reports() && reports.handle_reports(frame->scarcity_reports())) {
+    if (frame->has_scarcity_reports() &&
+        reports.handle_reports(link, frame->scarcity_reports(), arrival_time)) {
       head_end.handle_bandwidth_improved();
     }
     if (frame->has_signaling()) {

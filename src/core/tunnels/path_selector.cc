@@ -20,9 +20,13 @@ constexpr std::size_t kMaxConfirmedPartners = 8;
 
 // Whether other setups keep taking the bandwidth that `setup` counts on. One refusal may be an old record's.
 // Mandatory moves keep the least metric, on which the predictions of drains and reloads rest.
-bool is_racing(const Setup& setup) {
-  return setup.full_edges.size() >= kMinRacingRefusals &&
-         (!setup.is_move() || setup.kind == SetupKind::kReoptimization);
+// During contention, only a request's first attempt keeps it too.
+bool is_racing(const Setup& setup, const TeDatabase& ted) {
+  if (setup.is_move()) {
+    return setup.kind == SetupKind::kReoptimization && setup.full_edges.size() >= kMinRacingRefusals;
+  }
+  return setup.full_edges.size() >= kMinRacingRefusals ||
+         (ted.has_contention() && (setup.is_restoration() || !setup.full_edges.empty()));
 }
 
 bool may_move_partners(const Setup& setup, const PathQuery& query) {
@@ -367,7 +371,7 @@ Selection PathSelector::explain_failure(const Setup& setup, std::size_t step_ind
 }
 
 std::optional<Path> PathSelector::search_path(const Setup& setup, PathQuery query) const {
-  if (settings_.restoration.feedback && is_racing(setup)) {
+  if (settings_.restoration.feedback && is_racing(setup, ted_)) {
     query.spread_seed = to_integer(setup.tunnel->id) + setup.trace.attempt_count;
   }
   if (ted_.has_avoided_edges()) {
@@ -390,14 +394,14 @@ SelectedPath PathSelector::make_selected(const Setup& setup, EdgeList edges, Adm
                                   table_.has_partner(setup.tunnel->id, *setup.demand);
   const DetourUse use = setup.get_policy().detour_use;
   const bool is_late_retry =
-      is_racing(setup) || (setup.round.failure_count > 0 && setup.preempt_from <= get_now());
+      is_racing(setup, ted_) || (setup.round.failure_count > 0 && setup.preempt_from <= get_now());
   // A detour may break a constraint that only the head-end knows. That costs the attempt, as its refusal
   // would.
   const bool allows_detours =
       ((use == DetourUse::kDetour && !is_head_end_routed) ||
        (use == DetourUse::kLateRetry && is_late_retry && !setup.demand->is_protected())) &&
       settings_.restoration.detours && admission == ReserveMode::kUnreservedOnly &&
-      setup.search_from == TimePoint::min();
+      (setup.search_from == TimePoint::min() || ted_.has_contention());
   return {std::move(edges), admission, is_head_end_routed, allows_detours ? kDetourBudget : 0};
 }
 
