@@ -101,6 +101,23 @@ def test_drain_covers_a_renamed_link_but_not_its_parallel_one(create_lab):
     wait_until(lambda: get_path(lab, "t") == ["renamed", "b_z"])
 
 
+def test_removal_of_a_drained_link_leaves_its_replacement_in_service(create_lab):
+    topology = make_square()
+    lab = create_lab(topology)
+    lab.add_tunnel("a", "t", "z", 1000)
+    lab.run("drain", "link", "a_b", "--wait")
+    topology["links"].append(topology["links"][0] | {"name": "replacement"})
+    lab.run("lab", "apply", lab.write_topology(topology))
+    wait_until(lambda: get_path(lab, "t") == ["replacement", "b_z"])
+    del topology["links"][0]
+    lab.run("lab", "apply", lab.write_topology(topology))
+    lab.run("lab", "kill", "b")
+    lab.run("lab", "start", "b")
+    lab.wait_until_ready("b")
+    for router in "ab":
+        assert not lab.fetch_link(router, "replacement")["drained"]
+
+
 def test_dead_router_is_drained_through_its_neighbors(lab):
     lab.run("lab", "kill", "b")
     wait_until(lambda: get_path(lab, "gold") == SOUTH)

@@ -142,11 +142,15 @@ bool Database::has_own_adjacency() const {
                              [this](EdgeIndex edge) { return graph_.get_details(edge).adjacency_id != 0; });
 }
 
-bool Database::is_drain_advertised(DrainId drain) {
-  return std::ranges::any_of(advertised_drains_, [&](const auto& entry) {
-    return std::ranges::binary_search(entry.second, drain) &&
-           graph_.get_node(entry.first).id != own_router_ && is_reachable(entry.first);
-  });
+std::vector<RouterId> Database::list_drain_advertisers(DrainId drain) {
+  std::vector<RouterId> routers;
+  for (const auto& [node, drains] : advertised_drains_) {
+    if (const RouterId router = graph_.get_node(node).id;
+        std::ranges::binary_search(drains, drain) && router != own_router_ && is_reachable(node)) {
+      routers.push_back(router);
+    }
+  }
+  return routers;
 }
 
 bool Database::take_drain_change() {

@@ -79,9 +79,9 @@ class Database {
   std::size_t get_reachable_count() { return get_current_tree().get_node_count(); }
   // The origins that have a record but no path, in ascending order.
   std::span<const OriginIndex> get_unreachable_origins();
-  // Whether a reachable router other than this one lists `drain` in its record.
-  bool is_drain_advertised(DrainId drain);
-  // Returns whether a result of is_drain_advertised may have changed since the last call.
+  // Returns the reachable routers other than this one that list `drain` in their records.
+  std::vector<RouterId> list_drain_advertisers(DrainId drain);
+  // Returns whether a result of list_drain_advertisers may have changed since the last call.
   bool take_drain_change();
   // The largest needed_mbps in the bandwidth records of reachable routers.
   Mbps get_needed_mbps();

@@ -17,6 +17,22 @@ constexpr std::string_view kKeyPrefix = "drain/";
 constexpr std::string_view kLinkedPrefix =
     "linked,";  // Of a neighbor's generation, until its last link is removed.
 
+// Like all keys below kNoteKeyPrefix, these are no requests.
+constexpr std::string_view kAdvertisersKeyPrefix = "note/advertisers/";  // And the name of an SRLG.
+constexpr std::string_view kGenerationKeyPrefix = "note/generation/";    // And the name of a neighbor.
+
+// Calls `visit(name, value)` for each key that is `prefix` and a name.
+void visit_entries(const LogEntries& entries, std::string_view prefix, const auto& visit) {
+  for (auto entry = entries.lower_bound(prefix); entry != entries.end() && entry->first.starts_with(prefix);
+       ++entry) {
+    visit(entry->first.substr(prefix.size()), entry->second.value);
+  }
+}
+
+std::string make_advertisers_key(const Drain& drain) {
+  return std::string(kAdvertisersKeyPrefix) + drain.name;
+}
+
 std::string make_key(const Drain& drain) {
   return fmt::format("{}{}/{}", kKeyPrefix, get_enum_name(drain.kind), drain.name);
 }
@@ -68,6 +84,9 @@ void DrainTable::submit_command(RequestId request, const SetDrain& command,
   } else if (auto limit_error = find_limit_error(command, next_settings)) {
     context_.send_reply(request, tl::unexpected(std::move(*limit_error)));
   } else {
+    if (drain.kind == DrainKind::kSrlg && !command.is_drained) {
+      log_.append(make_advertisers_key(drain), "");
+    }
     const auto value = command.is_drained ? std::optional(make_value(drain)) : std::nullopt;
     pending_commands_.push_back({append_drain(command, value), request,
                                  context_.now.monotonic + settings_.timers.request_timeout, command});
@@ -77,14 +96,14 @@ void DrainTable::submit_command(RequestId request, const SetDrain& command,
 // A repeat is no change, unless it gives another reason.
 std::uint64_t DrainTable::append_drain(const SetDrain& command, std::optional<std::string> value) {
   const Drain& drain = command.drain;
-  const auto pending = std::ranges::find(pending_commands_.rbegin(), pending_commands_.rend(), drain,
-                                         [](const PendingCommand& other) { return other.command.drain; });
-  const bool was_drained =
-      pending == pending_commands_.rend() ? drains_.contains(drain) : pending->command.is_drained;
+  bool was_drained = drains_.contains(drain);
   std::string reason = describe_drain(drain).reason;
   for (const PendingCommand& other : pending_commands_) {
-    if (other.command.drain == drain && (!other.command.is_drained || !other.command.reason.empty())) {
-      reason = other.command.is_drained ? other.command.reason : "";
+    if (other.command && other.command->drain == drain) {
+      was_drained = other.command->is_drained;
+      if (!was_drained || !other.command->reason.empty()) {
+        reason = was_drained ? other.command->reason : "";
+      }
     }
   }
   if (was_drained == command.is_drained &&
@@ -152,8 +171,8 @@ bool DrainTable::needs_advertising(const Drain& drain) const {
 
 std::size_t DrainTable::count_advertised_drains(std::set<Drain> added_drains) const {
   for (const PendingCommand& pending : pending_commands_) {
-    if (pending.command.is_drained) {
-      added_drains.insert(pending.command.drain);
+    if (pending.command && pending.command->is_drained) {
+      added_drains.insert(pending.command->drain);
     }
   }
   added_drains.insert(drains_.begin(), drains_.end());
@@ -164,7 +183,20 @@ void DrainTable::load_drains() {
   drains_.clear();
   link_identities_.clear();
   drained_neighbors_.clear();
+  advertisers_.clear();
+  neighbor_generations_.clear();
   const LogEntries& entries = log_.get_entries();
+  visit_entries(entries, kAdvertisersKeyPrefix, [this](const std::string& srlg, const std::string& value) {
+    std::set<RouterId>& routers = advertisers_[{DrainKind::kSrlg, srlg}];
+    for (const auto text : absl::StrSplit(value, ',')) {
+      if (std::uint64_t id = 0; absl::SimpleAtoi(text, &id)) {
+        routers.insert(RouterId{id});
+      }
+    }
+  });
+  visit_entries(entries, kGenerationKeyPrefix, [this](const std::string& router, const std::string& value) {
+    std::ignore = absl::SimpleAtoi(value, &neighbor_generations_[router]);
+  });
   for (auto entry = entries.lower_bound(kKeyPrefix);
        entry != entries.end() && entry->first.starts_with(kKeyPrefix); ++entry) {
     if (std::optional<Drain> drain = parse_drain_key(entry->first)) {
@@ -190,6 +222,7 @@ std::set<Drain> DrainTable::get_drains() const {
     const auto entry = log_.get_entries().find(make_key(drain));
     return entry == log_.get_entries().end() || entry->second.index > log_.get_known_commit_index();
   });
+  drains.insert(unadvertised_drains_.begin(), unadvertised_drains_.end());
   return drains;
 }
 
@@ -222,10 +255,73 @@ TimePoint DrainTable::get_next_deadline() const {
              : std::ranges::min(pending_commands_, {}, &PendingCommand::deadline).deadline;
 }
 
-void DrainTable::update_former_neighbors(const std::map<std::string, std::uint64_t>& generations) {
-  if (drained_neighbors_.empty() || !pending_commands_.empty() || log_.find_write_error()) {
-    return;
+void DrainTable::save_topology_changes(const std::map<std::string, std::uint64_t>& generations,
+                                       const DrainSources& sources) {
+  const bool has_work = !drains_.empty() || !adopted_drains_.empty() || !advertisers_.empty() ||
+                        !neighbor_generations_.empty() ||
+                        std::ranges::any_of(generations, [](const auto& entry) { return entry.second > 0; });
+  if (has_work && pending_commands_.empty() && !log_.find_write_error()) {
+    update_former_neighbors(generations);
+    update_neighbor_generations(generations);
+    update_parallel_links();
+    update_advertisers(sources);
   }
+}
+
+void DrainTable::append_note(std::string key, std::optional<std::string> value) {
+  pending_commands_.push_back({log_.append(std::move(key), std::move(value)), {}, kNever});
+}
+
+void DrainTable::update_neighbor_generations(const std::map<std::string, std::uint64_t>& generations) {
+  for (const LinkSettings& link : settings_.links) {
+    if (const auto known = generations.find(link.neighbor);
+        known != generations.end() && known->second > 0 &&
+        std::exchange(neighbor_generations_[link.neighbor], known->second) != known->second) {
+      append_note(std::string(kGenerationKeyPrefix) + link.neighbor, std::to_string(known->second));
+    }
+  }
+  for (const auto& [router, generation] : neighbor_generations_) {
+    if (!concerns_router({DrainKind::kRouter, router}, settings_)) {
+      append_note(std::string(kGenerationKeyPrefix) + router, std::nullopt);
+    }
+  }
+}
+
+void DrainTable::update_parallel_links() {
+  for (const auto& [name, identity] : link_identities_) {
+    const Drain drain{DrainKind::kLink, name};
+    if (std::string value = make_value(drain); value != absl::StrJoin(identity, ",")) {
+      append_note(make_key(drain), std::move(value));
+    }
+  }
+}
+
+void DrainTable::update_advertisers(const DrainSources& sources) {
+  for (const Drain& drain : adopted_drains_) {
+    const auto saved = advertisers_.find(drain);
+    if (drain.kind != DrainKind::kSrlg || (saved != advertisers_.end() && saved->second.empty())) {
+      continue;
+    }
+    std::set<RouterId> routers = saved == advertisers_.end() ? std::set<RouterId>() : saved->second;
+    const std::size_t saved_count = routers.size();
+    std::ranges::copy(sources.list_advertisers(make_drain_id(drain)), std::inserter(routers, routers.end()));
+    if (routers.size() > saved_count) {
+      append_note(make_advertisers_key(drain),
+                  absl::StrJoin(routers, ",", [](std::string* text, RouterId id) {
+                    *text += std::to_string(to_integer(id));
+                  }));
+    }
+  }
+  for (const auto& [drain, routers] : advertisers_) {
+    const bool is_withdrawn = sources.list_advertisers(make_drain_id(drain)).empty() &&
+                              (routers.empty() || std::ranges::any_of(routers, sources.is_reachable));
+    if (is_withdrawn || drains_.contains(drain) || !concerns_router(drain, settings_)) {
+      append_note(make_advertisers_key(drain), std::nullopt);
+    }
+  }
+}
+
+void DrainTable::update_former_neighbors(const std::map<std::string, std::uint64_t>& generations) {
   for (const auto& [router, saved] : drained_neighbors_) {
     const Drain drain{DrainKind::kRouter, router};
     const auto append_value = [&](const std::optional<std::string>& value) {
@@ -235,13 +331,21 @@ void DrainTable::update_former_neighbors(const std::map<std::string, std::uint64
                                 value),
            {},
            kNever,
-           {drain, value.has_value()}});
+           SetDrain{drain, value.has_value()}});
+    };
+    const auto find_generation = [&](const std::map<std::string, std::uint64_t>& known) {
+      return known.contains(drain.name) ? std::optional(known.at(drain.name)) : std::nullopt;
     };
     const auto generation =
-        std::max(saved.generation,
-                 generations.contains(router) ? std::optional(generations.at(router)) : std::nullopt);
-    if (generation && !saved.was_unlinked && !concerns_router(drain, settings_)) {
-      append_value(std::to_string(*generation));
+        std::max({saved.generation, find_generation(generations), find_generation(neighbor_generations_)});
+    if (!saved.was_unlinked && !concerns_router(drain, settings_)) {
+      // A deployment has one counter for all routers, so a new router exceeds each generation that exists
+      // now.
+      std::uint64_t highest_generation = settings_.generation;
+      for (const auto& [other_router, other_generation] : generations) {
+        highest_generation = std::max(highest_generation, other_generation);
+      }
+      append_value(std::to_string(generation.value_or(highest_generation)));
     } else if (generation != saved.generation) {
       append_value(saved.was_unlinked ? std::nullopt
                                       : std::optional(fmt::format("{}{}", kLinkedPrefix, *generation)));
@@ -256,8 +360,18 @@ void DrainTable::adopt_drains(const std::function<bool(DrainId)>& is_advertised)
       candidates.insert({DrainKind::kSrlg, srlg});
     }
   }
+  unadvertised_drains_.clear();
   std::erase_if(candidates, [&](const Drain& drain) {
-    return drains_.contains(drain) || !is_advertised(make_drain_id(drain));
+    if (drains_.contains(drain)) {
+      return true;
+    }
+    if (is_advertised(make_drain_id(drain))) {
+      return false;
+    }
+    if (const auto saved = advertisers_.find(drain); saved != advertisers_.end() && !saved->second.empty()) {
+      unadvertised_drains_.insert(drain);
+    }
+    return !unadvertised_drains_.contains(drain);
   });
   adopted_drains_ = std::move(candidates);
 }

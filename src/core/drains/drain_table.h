@@ -2,7 +2,8 @@
 // link is drained while any drain names it, its former name, or one of its SRLGs.
 //
 // The drain of an SRLG or a router also applies where it was not saved: each router adopts those that a
-// reachable router advertises. That covers a link that joins the SRLG, and a router that was dead.
+// reachable router advertises. That covers a link that joins the SRLG, and a router that was dead. A router
+// also saves who advertises an SRLG's drain, so that the drain stays while none of them is reachable.
 #pragma once
 
 #include <deque>
@@ -17,6 +18,12 @@ namespace pomona {
 
 // Returns the drain that the request log saves under `key`, or nullopt.
 std::optional<Drain> parse_drain_key(std::string_view key);
+
+// What the link-state database tells of the other routers.
+struct DrainSources {
+  std::function<std::vector<RouterId>(DrainId)> list_advertisers;  // The reachable ones.
+  std::function<bool(RouterId)> is_reachable;
+};
 
 class DrainTable {
  public:
@@ -33,14 +40,16 @@ class DrainTable {
   bool finish_commands();
   [[nodiscard]] TimePoint get_next_deadline() const;
 
-  // Saves the generation of a drained neighbor with its drain. After the removal of its last link, a higher
-  // generation is a new router, and clears the drain. A drain without a known generation stays.
-  void update_former_neighbors(const std::map<std::string, std::uint64_t>& generations);
+  // Saves what a later change of the topology would make impossible to tell. `generations` are by router.
+  void save_topology_changes(const std::map<std::string, std::uint64_t>& generations,
+                             const DrainSources& sources);
 
-  // Replaces the adopted drains by those that concern this router, and for which `is_advertised` holds.
+  // Replaces the adopted drains by those that concern this router, and for which `is_advertised` holds or
+  // advertisers are saved.
   void adopt_drains(const std::function<bool(DrainId)>& is_advertised);
 
-  // The saved drains that are known to be committed. Before catch-up, others may be in force too.
+  // The saved drains that are known to be committed, and the adopted ones whose advertisers are unreachable.
+  // Before catch-up, others may be in force too.
   [[nodiscard]] std::set<Drain> get_drains() const;
   // Who has saved `drain`, when and why.
   [[nodiscard]] DrainView describe_drain(const Drain& drain) const;
@@ -53,8 +62,8 @@ class DrainTable {
   struct PendingCommand {
     std::uint64_t index;
     RequestId request;
-    TimePoint deadline;  // kNever once the client has its reply.
-    SetDrain command;
+    TimePoint deadline;               // kNever once the client has its reply.
+    std::optional<SetDrain> command;  // Unless the entry is a note.
   };
 
   // What update_former_neighbors has saved.
@@ -63,6 +72,16 @@ class DrainTable {
     bool was_unlinked = false;
   };
 
+  // Saves the generation of a drained neighbor with its drain. After the removal of its last link, a higher
+  // generation is a new router, and clears the drain.
+  void update_former_neighbors(const std::map<std::string, std::uint64_t>& generations);
+  // Saves each neighbor's generation unless it is 0, since its record may expire before it is drained.
+  void update_neighbor_generations(const std::map<std::string, std::uint64_t>& generations);
+  // A link that is configured beside a drained one is not its new name.
+  void update_parallel_links();
+  void update_advertisers(const DrainSources& sources);
+  // Appends an entry that no client waits for.
+  void append_note(std::string key, std::optional<std::string> value);
   // Returns the index of the drain's entry.
   std::uint64_t append_drain(const SetDrain& command, std::optional<std::string> value);
   // Whether the topology record lists `drain` once it is saved.
@@ -80,7 +99,12 @@ class DrainTable {
   RequestLog& log_;
   std::set<Drain> drains_;
   std::set<Drain> adopted_drains_;
-  // For each drained link: its neighbor, and then the other links to that neighbor when the drain was saved.
+  std::set<Drain> unadvertised_drains_;  // The adopted ones that no reachable router advertises.
+  // As saved, for the adopted drains of SRLGs. Without a router, the drain was cleared here, and is not saved
+  // again.
+  std::map<Drain, std::set<RouterId>> advertisers_;
+  std::map<std::string, std::uint64_t> neighbor_generations_;  // As saved.
+  // For each drained link: its neighbor, and then the other links to that neighbor while it was configured.
   std::map<std::string, std::vector<std::string>> link_identities_;
   std::map<std::string, DrainedNeighbor> drained_neighbors_;
   std::deque<PendingCommand> pending_commands_;

@@ -77,8 +77,8 @@ void LinkState::set_drain_state(bool is_router_drained, const std::set<LinkId>& 
   modules_->originator.set_drain_state(is_router_drained, drained_links, saved_drains);
 }
 
-bool LinkState::is_drain_advertised(DrainId drain) {
-  return modules_->database.is_drain_advertised(drain);
+std::vector<RouterId> LinkState::list_drain_advertisers(DrainId drain) {
+  return modules_->database.list_drain_advertisers(drain);
 }
 
 bool LinkState::take_drain_change() {

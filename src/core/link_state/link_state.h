@@ -36,8 +36,9 @@ class LinkState {
   void reconfigure(const RouterSettings& settings);
   void set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links,
                        const std::vector<DrainId>& saved_drains = {});
+  [[nodiscard]] bool is_drain_advertised(DrainId drain) { return !list_drain_advertisers(drain).empty(); }
   // See the same functions of Database.
-  [[nodiscard]] bool is_drain_advertised(DrainId drain);
+  [[nodiscard]] std::vector<RouterId> list_drain_advertisers(DrainId drain);
   [[nodiscard]] bool take_drain_change();
   [[nodiscard]] const std::map<std::string, std::uint64_t>& get_generations() const;
   void set_switch_gap(const std::optional<SwitchGap>& gap);

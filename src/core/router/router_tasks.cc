@@ -169,7 +169,13 @@ void Router::Modules::flush_request_log() {
     log.handle_topology_loaded();
   }
   census.advance_census();
-  drains.update_former_neighbors(link_state.get_generations());
+  const auto is_reachable = [this](RouterId router) {
+    const NodeIndex node = link_state.get_graph().find_node(router);
+    return node != kNoNode && link_state.is_reachable(node);
+  };
+  drains.save_topology_changes(
+      link_state.get_generations(),
+      {[this](DrainId drain) { return link_state.list_drain_advertisers(drain); }, is_reachable});
   log.flush();
 }
 

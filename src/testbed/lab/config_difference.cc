@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "testbed/lab/lab_error.h"
 
 namespace pomona {
@@ -81,6 +83,26 @@ ConfigDifference reverse_difference(const ConfigDifference& difference, const La
     }
   }
   return reverse;
+}
+
+ConfigDifference omit_renamed_links(ConfigDifference difference, const std::set<std::string>& drained_links) {
+  for (auto& [router, after] : difference.changed) {
+    const RouterConfig& before = difference.changed_before.at(router);
+    std::set<std::string> neighbors;
+    for (const LinkSettings& link : before.settings.links) {
+      if (drained_links.contains(link.name) && !after.links.contains(link.name)) {
+        neighbors.insert(link.neighbor);
+      }
+    }
+    const auto is_renamed = [&](const LinkSettings& link) {
+      return neighbors.contains(link.neighbor) && !before.links.contains(link.name);
+    };
+    for (const LinkSettings& link : after.settings.links | std::views::filter(is_renamed)) {
+      after.links.erase(link.name);
+    }
+    std::erase_if(after.settings.links, is_renamed);
+  }
+  return difference;
 }
 
 RouterConfigs make_extending_configs(const ConfigDifference& difference) {

@@ -23,6 +23,10 @@ ConfigDifference reverse_difference(const ConfigDifference& difference, const La
 // Returns the files of the local routers. A router without one has never been started.
 RouterConfigs read_local_configs(const Lab& lab);
 
+// Returns `difference` without each new link that has the neighbor of a removed link of `drained_links`. A
+// router takes such a link for the renamed one only if a single reload makes both changes.
+ConfigDifference omit_renamed_links(ConfigDifference difference, const std::set<std::string>& drained_links);
+
 // Returns the routers that get new links or more reservable bandwidth, with no other change.
 RouterConfigs make_extending_configs(const ConfigDifference& difference);
 

@@ -109,13 +109,15 @@ enum class ChangeMode : std::uint8_t { kForward, kRollback };
 Refusals change_links(Lab& lab, const Lab& next, const ConfigDifference& difference, ChangeMode mode,
                       ChangeConsent consent = {}) {
   restart_routers(lab, difference.added);
+  const ConfigDifference preparation =
+      omit_renamed_links(difference, query_drained_links(lab, list_names(difference.changed)));
   // The tunnels of the links to remove may need the new ones.
-  const RouterConfigs extending_configs = make_extending_configs(difference);
+  const RouterConfigs extending_configs = make_extending_configs(preparation);
   if (Refusals refusals = reload_routers(lab, extending_configs); !refusals.empty()) {
     return refusals;
   }
   wait_for_new_links(lab, difference.changed_before, extending_configs);
-  const RouterConfigs emptying_configs = make_emptying_configs(difference, next);
+  const RouterConfigs emptying_configs = make_emptying_configs(preparation, next);
   Refusals refusals = reload_or_restart(lab, next, emptying_configs, consent);
   if (mode != ChangeMode::kRollback && is_interrupted()) {
     throw LabError("interrupted; the topology is unchanged");

@@ -127,6 +127,22 @@ std::vector<ReloadRefusal> reload_routers(const Lab& lab, const RouterConfigs& c
   return refusals;
 }
 
+std::set<std::string> query_drained_links(const Lab& lab, std::vector<std::string> routers) {
+  std::erase_if(routers, [&](const std::string& router) {
+    return probe_process_state(lab, router) != ProcessState::kRunning;
+  });
+  std::set<std::string> links;
+  for (const auto& status :
+       get_or_throw(ApiClient::create(lab.inventory))->call_routers(routers, make_status_call())) {
+    for (const Drain& drain : status ? status->drains : std::vector<Drain>()) {
+      if (drain.kind == DrainKind::kLink) {
+        links.insert(drain.name);
+      }
+    }
+  }
+  return links;
+}
+
 void wait_for_new_links(const Lab& lab, const RouterConfigs& before, const RouterConfigs& after) {
   const auto client = get_or_throw(ApiClient::create(lab.inventory));
   const auto deadline = std::chrono::steady_clock::now() + kLinkUpTimeout;

@@ -36,4 +36,7 @@ void replace_replicas(const Lab& lab, ReplicaTargets targets);
 // Returns once no router of another host would lose its quorum with the routers that `next` lacks.
 void wait_for_remote_owners(const Lab& lab, const Lab& next);
 
+// Returns the links whose drains the running ones of `routers` have saved.
+std::set<std::string> query_drained_links(const Lab& lab, std::vector<std::string> routers);
+
 }  // namespace pomona

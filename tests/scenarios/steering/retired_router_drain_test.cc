@@ -64,7 +64,7 @@ TEST_P(DrainOfDeadRouter, OutlastsTheRemovalOfItsLinks) {
   EXPECT_EQ(request_transit(), "refused: drained");
 }
 
-TEST_P(DrainOfDeadRouter, StaysIfNoNeighborKnewItsGeneration) {
+TEST_P(DrainOfDeadRouter, StaysIfItsRecordHadExpiredBeforeTheDrain) {
   start_router_b(1, DiskChoice::kEmpty);
   apply_action(KillRouterAction{"b"});
   restart_other_routers();
@@ -80,6 +80,17 @@ TEST_P(DrainOfDeadRouter, EndsWhenANewRouterTakesItsName) {
   EXPECT_EQ(request_transit(), "ok");
   for (const std::string neighbor : {"a", "d"}) {
     EXPECT_THAT(get_status(neighbor).drains, testing::IsEmpty());
+    run_command(neighbor, SetDrain{{DrainKind::kRouter, "b"}, false});  // Tells the checkers.
+  }
+}
+
+TEST_P(DrainOfDeadRouter, EndsAlsoIfItsRecordHadExpiredBeforeTheDrain) {
+  restart_other_routers();
+
+  return_router_with_generation(1, DiskChoice::kEmpty);
+
+  EXPECT_EQ(request_transit(), "ok");
+  for (const std::string neighbor : {"a", "d"}) {
     run_command(neighbor, SetDrain{{DrainKind::kRouter, "b"}, false});  // Tells the checkers.
   }
 }
