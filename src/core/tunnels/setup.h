@@ -62,8 +62,9 @@ struct SetupGoal {
   TimePoint deadline = kNever;           // For a move, the policy's timeout applies too.
   TimePoint arrival_time = kNever;       // Of a request, whose two times above count from here.
   TimePoint search_from = TimePoint::min();
-  Route suggested_route;          // Tried once, as soon as it is up and meets the constraints.
-  Route suggested_standby_route;  // For a restore that needs a pair.
+  TimePoint min_deadline = TimePoint::min();  // Of a request whose tunnel may be a claimed victim.
+  Route suggested_route;                      // Tried once, as soon as it is up and meets the constraints.
+  Route suggested_standby_route;              // For a restore that needs a pair.
   RouteSource route_source = RouteSource::kOther;
   std::vector<LinkId> links_to_leave;  // For a move that link owners asked for.
   std::vector<LinkId> links_to_avoid;  // In both directions, because they are being removed.
@@ -79,7 +80,7 @@ struct SetupGoal {
   [[nodiscard]] bool is_optional() const { return get_policy().admission == PathAdmission::kUncongested; }
   void set_request_waits(Duration preemption_wait, Duration refusal_wait) {
     preempt_from = arrival_time + preemption_wait;
-    deadline = arrival_time + refusal_wait;
+    deadline = std::max(arrival_time + refusal_wait, min_deadline);
   }
   [[nodiscard]] bool allows_drained() const { return get_policy().drain_use != DrainUse::kNoDrains; }
 };

@@ -19,6 +19,11 @@ bool is_preempting(const Setup& setup) {
   return state != nullptr && state->admission == ReserveMode::kPreempt;
 }
 
+bool may_be_victim(const Tunnel& tunnel, EdgeIndex edge) {
+  return tunnel.active && tunnel.active->demand->spec.priority > 0 &&
+         std::ranges::count(tunnel.active->edges, edge) > 0;
+}
+
 bool delays_restoration(const Setup& move, const TunnelTable& table) {
   return move.kind == SetupKind::kPartnerMove &&
          std::ranges::any_of(table.find_partners(move.tunnel->id), [](const Tunnel* partner) {
@@ -203,6 +208,13 @@ void SetupSignaler::record_path_error(Setup& setup, const PathErrMessage& error)
       (error.limit != RouterLimit::kNone || (!is_explained_by_feedback && !is_last_resort))) {
     setup.round.refusing_edges.push_back(edge);
     setup.refusal_message = describe_refusal(error, edge);
+    // A link admits no further LSP of a claimed victim. Even a write that starts late waits for the claim's
+    // end.
+    if (setup.is_request() && error.limit == RouterLimit::kNone && may_be_victim(*setup.tunnel, edge)) {
+      setup.min_deadline = std::min(setup.started + kClaimTimeout,
+                                    setup.arrival_time + settings_.timers.request_timeout * 3 / 4);
+      setup.deadline = std::max(setup.deadline, setup.min_deadline);
+    }
   }
   if (error.reason != ReasonCode::kLinkDown) {
     setup.tunnel->released.clear();  // Other tunnels have taken that bandwidth.
