@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "core/model/overloaded.h"
+#include "daemon/storage/writer_priority.h"
 #include "daemon/transport/clock.h"
 
 namespace pomona {
@@ -43,7 +44,7 @@ bool is_stderr_journal() {
 Log::Log() : Log(std::make_shared<spdlog::sinks::stderr_sink_st>()) {}
 
 Log::Log(std::shared_ptr<spdlog::sinks::sink> sink)
-    : writer_(std::make_shared<spdlog::details::thread_pool>(kMaxQueuedEntryCount, 1)),
+    : writer_(std::make_shared<spdlog::details::thread_pool>(kMaxQueuedEntryCount, 1, raise_writer_priority)),
       logger_(std::make_shared<spdlog::async_logger>("pomonad", std::move(sink), writer_,
                                                      spdlog::async_overflow_policy::overrun_oldest)) {
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);

@@ -7,6 +7,7 @@
 
 #include "core/model/evidence_limits.h"
 #include "core/tunnels/change_query.h"
+#include "daemon/storage/writer_priority.h"
 #include "formats/files/files.h"
 
 namespace pomona {
@@ -183,6 +184,7 @@ void RecordService::submit_presence() {
 void RecordService::submit_write(std::function<void()> write) {
   if (!writer_) {
     writer_ = std::make_unique<boost::asio::thread_pool>(1);
+    boost::asio::post(*writer_, raise_writer_priority);
   }
   ++writer_state_.batch_count;
   boost::asio::post(*writer_, [this, write = std::move(write)] {

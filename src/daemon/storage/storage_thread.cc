@@ -6,6 +6,8 @@
 #include <tuple>
 #include <utility>
 
+#include "daemon/storage/writer_priority.h"
+
 namespace pomona {
 namespace {
 
@@ -32,6 +34,7 @@ void StorageThread::submit_writes(std::vector<StorageWrite> writes) {
 }
 
 void StorageThread::run_commit_loop(const std::stop_token& stop_token) {
+  raise_writer_priority();
   std::vector<StorageWrite> batch;  // After a failure it keeps its writes, so that none is skipped.
   auto retry_delay = kInitialRetryDelay;
   std::uint64_t synced_sequence = 0;
