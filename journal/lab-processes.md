@@ -19,6 +19,11 @@ A handler covers SIGINT and SIGTERM but not SIGKILL. `PR_SET_PDEATHSIG` covers S
 routers must outlive a `lab up` that succeeds. So a helper process waits on a pipe, and stops the lab if the pipe closes without a release byte.
 It serves every failure, so there is one cleanup path. A child holds the pipe until its `exec`, by which time it has its lock, so the helper misses none.
 
+## Routers that return
+
+A session is a scheduler group, and no process can join one. So the launcher that has started the session stays until its command ends, and also starts the routers that `lab run` brings back.
+It forks a worker for each request, at nice −20, since a fork would otherwise wait for a second among 600 busy processes. After `lab up` has ended, a router that returns gets [a group of its own](bugs/restarted_lab_router_loses_adjacency.md).
+
 ## Keeping cuts in force
 
 A cut must outlast a restart, so it goes into the router's configuration. Writing files first would delay the cut, and writing them

@@ -9,9 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from lab_harness import make_ring, wait_until
+from lab_harness import make_ring, wait_until, write_workload
 
 BUSY_PROCESS_COUNT = 30
+WRITER_NICE_VALUE = -15
 
 
 @contextlib.contextmanager
@@ -121,3 +122,27 @@ def test_router_that_starts_again_gets_its_share_of_the_cores(create_lab):
     if os.geteuid() == 0 and lab_weight > 1:
         assert group != read_scheduler_group("self")[0]
         assert weight < lab_weight / 2
+
+
+def test_router_that_lab_run_starts_again_joins_the_session_of_the_others(create_lab, tmp_path):
+    lab = create_lab()
+    events = [{"at_ms": 0, "type": "kill_router", "router": "r0"},
+              {"at_ms": 100, "type": "start_router", "router": "r0"}]
+    write_workload(tmp_path / "workload", make_ring(), events=events)
+    lab.run("lab", "run", tmp_path / "workload", "--keep", "--base-port", lab.base_port)
+    assert lab.read_log("r0").count("event=started") == 2
+    assert len({os.getsid(process_id) for process_id in lab.list_process_ids()}) == 1
+
+
+def test_threads_that_write_files_run_before_the_event_loop(ring):
+    if os.geteuid() != 0:
+        pytest.skip("a higher priority needs root")
+    process_id = ring.get_router("r0")["pid"]
+
+    def count_raised_threads():
+        return sum(os.getpriority(os.PRIO_PROCESS, int(task.name)) == WRITER_NICE_VALUE
+                   for task in Path(f"/proc/{process_id}/task").iterdir())
+
+    # They write the saved requests, the outage file and the log.
+    wait_until(lambda: count_raised_threads() == 3)
+    assert os.getpriority(os.PRIO_PROCESS, process_id) > WRITER_NICE_VALUE

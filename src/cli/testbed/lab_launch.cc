@@ -1,5 +1,7 @@
 #include "cli/testbed/lab_launch.h"
 
+#include <sys/file.h>
+
 #include "cli/testbed/command_groups.h"
 #include "cli/testbed/policy_options.h"
 #include "testbed/lab/lab_switch.h"
@@ -57,7 +59,8 @@ LabLaunch::LabLaunch(const LabDirectory& directory, Topology topology, const Lau
                      options.accepts_data_loss);
   catch_interrupts();
   guard_.emplace(directory);
-  start_lab(*lab_, options.clears_data);
+  launcher_ = start_lab(*lab_, options.clears_data);
+  lab_->launcher = launcher_.get();
   if (options.timeout_s > 0) {
     wait_for_convergence(*lab_, convert_seconds(options.timeout_s));
   } else {
@@ -71,6 +74,7 @@ LabLaunch::LabLaunch(const LabDirectory& directory, Topology topology, const Lau
   } else {
     remove_former_switches(*lab_);
   }
+  flock(lock.get(), LOCK_UN);  // The launcher has inherited the descriptor.
   duration_ = std::chrono::steady_clock::now() - start;
 }
 

@@ -35,6 +35,7 @@ class LabLaunch {
  private:
   std::optional<Lab> lab_;
   std::optional<CleanupGuard> guard_;
+  std::unique_ptr<SessionLauncher> launcher_;  // After `guard_`, whose destructor would wait for it.
   std::chrono::duration<double> duration_{};
 };
 

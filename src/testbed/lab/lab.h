@@ -22,12 +22,15 @@ struct LabSettings {
 inline constexpr std::string_view kUnfinishedChangeMessage =
     "a change of the topology is unfinished; run `lab apply` with the new or the previous topology";
 
+class SessionLauncher;
+
 struct Lab {
   LabDirectory directory;
   Topology topology;
   DeploymentPlan plan;
   LabSettings settings;
-  Inventory inventory;  // As it was when the lab was loaded or started.
+  Inventory inventory;                  // As it was when the lab was loaded or started.
+  SessionLauncher* launcher = nullptr;  // Only in the process that has started the lab, which owns it.
 };
 
 // Throws unless `directory` holds a lab.

@@ -7,6 +7,7 @@
 
 #include "daemon/storage/snapshot.h"
 #include "testbed/lab/lab_error.h"
+#include "testbed/lab/session_launcher.h"
 
 namespace pomona {
 namespace {
@@ -120,10 +121,14 @@ void ProcessControl::spawn_router(const std::string& router, ActionHandler handl
   const auto id = std::make_shared<pid_t>();
   const auto spawn = [files = lab_->directory.get_router_files(router),
                       grouping = get_router_grouping(lab_->settings.has_switches),
-                      router_count = lab_->inventory.routers.size(), id] {
-    const auto process = RouterProcess::find(files);
-    *id = process ? process->get_id()
-                  : RouterProcess::respawn(find_daemon_executable(), files, grouping, router_count);
+                      router_count = lab_->inventory.routers.size(), launcher = lab_->launcher, id] {
+    if (const auto process = RouterProcess::find(files)) {
+      *id = process->get_id();
+    } else if (const auto launched_id = launcher != nullptr ? launcher->spawn_router(files) : std::nullopt) {
+      *id = *launched_id;
+    } else {
+      *id = RouterProcess::respawn(find_daemon_executable(), files, grouping, router_count);
+    }
   };
   spawn_worker_.submit_job(spawn, [this, router, id, handler = std::move(handler)](const auto& result) {
     if (result) {

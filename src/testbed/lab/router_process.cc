@@ -5,8 +5,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
-#include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -99,29 +97,6 @@ void start_weighted_session(std::string_view nice_value) {
   }
   constexpr int kCannotExecute = 127;
   _exit(kCannotExecute);
-}
-
-// Runs in the child of fork, so its workers are processes. An ID stays 0 if its router was not started.
-[[noreturn]] void run_launcher(const std::filesystem::path& daemon, std::span<const RouterFiles> routers,
-                               ProcessGrouping grouping, std::span<pid_t> shared_ids) {
-  // All routers together would otherwise weigh as much as one busy process.
-  start_weighted_session(std::to_string(kLabNiceValue));
-  for (std::size_t worker = 0; worker < std::min(kSpawnThreadCount, routers.size()); ++worker) {
-    if (fork() != 0) {
-      continue;
-    }
-    try {
-      for (std::size_t index = worker; index < routers.size(); index += kSpawnThreadCount) {
-        shared_ids[index] = RouterProcess::spawn(daemon, routers[index], grouping);
-      }
-    } catch (const std::exception&) {
-      _exit(1);
-    }
-    _exit(0);
-  }
-  while (wait(nullptr) > 0 || errno == EINTR) {
-  }
-  _exit(0);
 }
 
 // Only the parent can learn how a process ended.
@@ -229,30 +204,6 @@ pid_t RouterProcess::spawn_program(const std::vector<std::string>& arguments, co
   return id;
 }
 
-std::vector<pid_t> RouterProcess::spawn_session(const std::filesystem::path& daemon,
-                                                std::span<const RouterFiles> routers,
-                                                ProcessGrouping grouping) {
-  const std::size_t byte_count = routers.size() * sizeof(pid_t);
-  void* memory = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  // The routers become children of this process when their launcher exits.
-  const pid_t launcher = memory != MAP_FAILED && prctl(PR_SET_CHILD_SUBREAPER, 1) == 0 ? fork() : -1;
-  if (launcher < 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot start " + daemon.string());
-  }
-  const std::span shared_ids(static_cast<pid_t*>(memory), routers.size());
-  if (launcher == 0) {
-    run_launcher(daemon, routers, grouping, shared_ids);
-  }
-  TEMP_FAILURE_RETRY(waitpid(launcher, nullptr, 0));
-  std::vector<pid_t> ids(shared_ids.begin(), shared_ids.end());
-  munmap(memory, byte_count);
-  // If the launcher failed, this reports the cause.
-  for (std::size_t index = 0; index < ids.size(); ++index) {
-    ids[index] = ids[index] != 0 ? ids[index] : spawn(daemon, routers[index], grouping);
-  }
-  return ids;
-}
-
 bool RouterProcess::is_paused() const {
   return read_process_field(id_, "status", "State:") == "T";
 }
@@ -288,6 +239,11 @@ bool RouterProcess::wait_for_exit(Duration timeout) const {
   siginfo_t status{};
   waitid(P_PIDFD, handle_.get(), &status, WEXITED | WNOHANG);
   return true;
+}
+
+// All routers together would otherwise weigh as much as one busy process.
+void start_lab_session() {
+  start_weighted_session(std::to_string(kLabNiceValue));
 }
 
 std::filesystem::path find_daemon_executable() {

@@ -44,17 +44,13 @@ class RouterProcess {
   // may call find() with `files` meanwhile: the child would inherit that descriptor, and unlock by closing
   // it.
   static pid_t spawn(const std::filesystem::path& daemon, const RouterFiles& files, ProcessGrouping grouping);
-  // The same for a router that returns to a lab of `router_count`. No process can join the session of the
-  // others, so it gets one of its own, with a corresponding part of their weight.
+  // The same for a router that returns to a lab of `router_count`, whose SessionLauncher has exited. It gets
+  // a session of its own, with a corresponding part of the others' weight.
   static pid_t respawn(const std::filesystem::path& daemon, const RouterFiles& files,
                        ProcessGrouping grouping, std::size_t router_count);
   // The same for any program, whose path is the first of `arguments`.
   static pid_t spawn_program(const std::vector<std::string>& arguments, const RouterFiles& files,
                              ProcessGrouping grouping, std::string_view session_nice_value = {});
-  // The same for several routers, which with kOwnGroup share a new session. Linux may make that a scheduler
-  // group: they then yield the core to each other, and together cannot starve the caller.
-  static std::vector<pid_t> spawn_session(const std::filesystem::path& daemon,
-                                          std::span<const RouterFiles> routers, ProcessGrouping grouping);
 
   [[nodiscard]] pid_t get_id() const { return id_; }
   [[nodiscard]] bool is_paused() const;
@@ -74,6 +70,9 @@ class RouterProcess {
   pid_t id_;
   FileDescriptor handle_;  // A pidfd, which refers to this process even after `id_` is reused.
 };
+
+// Makes the calling process a session with the scheduler weight of a lab.
+void start_lab_session();
 
 // Returns the pomonad beside the running executable.
 std::filesystem::path find_daemon_executable();

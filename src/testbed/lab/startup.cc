@@ -144,7 +144,7 @@ Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOpti
   return lab;
 }
 
-void start_lab(Lab& lab, bool clears_data) {
+std::unique_ptr<SessionLauncher> start_lab(Lab& lab, bool clears_data) {
   if (std::ranges::count(lab.plan.hosts, lab.settings.local_host, &Host::name) == 0) {
     throw LabInputError(
         fmt::format("--host is \"{:.80}\"; expected this machine's name in the hosts file, such as {}",
@@ -155,8 +155,9 @@ void start_lab(Lab& lab, bool clears_data) {
       remove_all(lab.directory.get_router_files(router).directory);
     }
   }
-  start_routers(lab, make_local_configs(lab), /*is_interruptible=*/true);
+  auto launcher = start_routers(lab, make_local_configs(lab), /*is_interruptible=*/true);
   lab.inventory = get_or_throw(read_inventory(lab.directory.get_inventory_file()));
+  return launcher;
 }
 
 void require_no_deleted_locks(const LabDirectory& directory) {
@@ -203,9 +204,10 @@ void wait_until_started(const LabDirectory& directory, std::vector<std::string> 
   }
 }
 
-void start_routers(const Lab& lab, const RouterConfigs& configs, bool is_interruptible) {
+std::unique_ptr<SessionLauncher> start_routers(const Lab& lab, const RouterConfigs& configs,
+                                               bool is_interruptible) {
   if (configs.empty()) {
-    return;
+    return nullptr;
   }
   const LabDirectory& directory = lab.directory;
   const std::filesystem::path daemon = find_daemon_executable();
@@ -222,13 +224,15 @@ void start_routers(const Lab& lab, const RouterConfigs& configs, bool is_interru
   for (const auto& [name, config] : configs) {
     routers.push_back(directory.get_router_files(name));
   }
-  const std::vector<pid_t> ids =
-      RouterProcess::spawn_session(daemon, routers, get_router_grouping(lab.settings.has_switches));
+  auto launcher = std::make_unique<SessionLauncher>(daemon, std::move(routers),
+                                                    get_router_grouping(lab.settings.has_switches));
+  const std::vector<pid_t> ids = launcher->spawn_all_routers();
   ProcessIds process_ids;
   for (auto id = ids.begin(); const auto& [name, config] : configs) {
     process_ids.emplace(name, *id++);
   }
   record_process_ids(directory, process_ids);
+  return launcher;
 }
 
 }  // namespace pomona

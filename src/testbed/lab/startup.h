@@ -2,6 +2,7 @@
 #pragma once
 
 #include "testbed/lab/lab.h"
+#include "testbed/lab/session_launcher.h"
 
 namespace pomona {
 
@@ -12,8 +13,8 @@ Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOpti
                 LabSettings settings, bool is_fresh, bool accepts_data_loss);
 
 // Starts the local routers from their data directories, with no cut or load in force. With `clears_data` it
-// deletes those directories first.
-void start_lab(Lab& lab, bool clears_data);
+// deletes those directories first. Returns as start_routers does.
+std::unique_ptr<SessionLauncher> start_lab(Lab& lab, bool clears_data);
 
 // Throws if a router of `directory` still runs although its lock file was deleted.
 void require_no_deleted_locks(const LabDirectory& directory);
@@ -26,8 +27,9 @@ void require_free_ports(const RouterConfig& config);
 void wait_until_started(const LabDirectory& directory, std::vector<std::string> routers);
 
 // Checks that the ports of `configs` are free, writes the files, and starts the processes. They apply
-// the files even if a reload has refused them.
-void start_routers(const Lab& lab, const RouterConfigs& configs, bool is_interruptible = false);
+// the files even if a reload has refused them. Returns their launcher, or null if `configs` is empty.
+std::unique_ptr<SessionLauncher> start_routers(const Lab& lab, const RouterConfigs& configs,
+                                               bool is_interruptible = false);
 
 // Waits until the local routers are ready, their links are up, and their databases are complete and equal.
 // A network that clients already write to has no equal bandwidth records, and may have faults. There it
