@@ -116,6 +116,7 @@ void Originator::run_timers() {
   }
   if (now >= bandwidth_due_at_ && may_postpone_bandwidth()) {
     bandwidth_due_at_ = get_next_tick(context_.now, timers_.bandwidth_pacing_interval);
+    has_change_since_postponement_ = false;
   }
   if (now >= bandwidth_due_at_ || is_replacement_due(RecordKind::kBandwidth)) {
     update_bandwidth();
@@ -177,6 +178,7 @@ TimePoint Originator::get_due_time(Urgency urgency) const {
 
 void Originator::check_bandwidth() {
   has_unchecked_bandwidth_ = false;
+  has_change_since_postponement_ = true;
   bandwidth_check_at_ = kNever;
   const Graph& graph = database_.get_graph();
   Urgency urgency = has_unadvertised_need_ ? Urgency::kOrdinary : Urgency::kMinor;
@@ -193,10 +195,11 @@ void Originator::check_bandwidth() {
 
 // Large increases show that the network keeps changing. They are never late themselves, so the exact values
 // follow within two ticks after the last change. On a saturated machine, a record from each router on each
-// tick takes the CPU time that evidence needs. See journal/overload.md.
+// tick takes too much CPU time, so there a record waits until the router's own links have a tick without a
+// change. See journal/overload.md.
 bool Originator::may_postpone_bandwidth() {
   const Duration interval = timers_.bandwidth_pacing_interval;
-  const bool is_overloaded = context_.overload.is_batching();
+  const bool is_overloaded = context_.overload.is_batching() && has_change_since_postponement_;
   const bool is_changing_network =
       synchronizer_.is_network_large() && last_large_increase_at_ + interval >= context_.now.monotonic;
   if ((!is_overloaded && !is_changing_network) || has_unadvertised_need_ ||

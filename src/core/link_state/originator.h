@@ -87,6 +87,7 @@ class Originator {
   Duration link_up_delay_{};
 
   bool has_unchecked_bandwidth_ = false;
+  bool has_change_since_postponement_ = false;
   Instant bandwidth_changed_at_;           // The first change since the last check.
   TimePoint bandwidth_check_at_ = kNever;  // The next round, at which the changes are classified.
   TimePoint bandwidth_due_at_ = kNever;

@@ -327,15 +327,28 @@ TEST_F(OverloadTest, LateRouterPostponesTheRecordOfALinkWithRoomForUpToFiveSecon
   const auto count_records = [this] { return get_status("a").counters.at("records_originated"); };
   run_with_late_routers(3s);
   const std::uint64_t initial_count = count_records();
-  submit_put("a/small", {.tail_end = "b", .bandwidth_mbps = 10});
-  run_with_late_routers(3s);
-  EXPECT_EQ(count_records(), initial_count);
-  run_with_late_routers(2500ms);
+  for (int step = 0; step < 11; ++step) {
+    if (step == 6) {
+      EXPECT_EQ(count_records(), initial_count);
+    }
+    submit_put("a/small", {.tail_end = "b", .bandwidth_mbps = 10 + step});
+    run_with_late_routers(500ms);
+  }
   EXPECT_EQ(count_records(), initial_count + 1);
 
   submit_put("a/large", {.tail_end = "b", .bandwidth_mbps = 950});
   run_with_late_routers(1500ms);
   EXPECT_EQ(count_records(), initial_count + 2);
+}
+
+TEST_F(OverloadTest, LateRouterAdvertisesWithinTwoTicksAfterItsLastChange) {
+  start_network({{"ab"}});
+  const auto count_records = [this] { return get_status("a").counters.at("records_originated"); };
+  run_with_late_routers(3s);
+  const std::uint64_t initial_count = count_records();
+  submit_put("a/small", {.tail_end = "b", .bandwidth_mbps = 10});
+  run_with_late_routers(2500ms);
+  EXPECT_EQ(count_records(), initial_count + 1);
 }
 
 TEST_F(OverloadTest, PassAfterALinkPenaltyIsPendingWorkOnceItIsOverdue) {
