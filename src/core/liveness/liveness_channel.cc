@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/model/prefetch.h"
+
 namespace pomona {
 
 LivenessSession& LivenessChannel::open_session(TimePoint now, Duration keepalive_interval,
@@ -23,16 +25,31 @@ void LivenessChannel::close_session(LivenessSessionId id) {
   commands_.push_value(liveness_command::CloseSession{id});
 }
 
-TimePoint LivenessChannel::find_evidence(const EvidenceSource& source) const {
+const ReceivedEvidence::Word* LivenessChannel::find_word(const EvidenceSource& source) const {
   const auto id = std::ranges::lower_bound(open_ids_, source.session);
   return id == open_ids_.end() || *id != source.session
-             ? TimePoint::min()
-             : open_sessions_[id - open_ids_.begin()]->evidence.find_evidence(source.label, source.tag);
+             ? nullptr
+             : open_sessions_[id - open_ids_.begin()]->evidence.find_word(source.label, source.tag);
+}
+
+TimePoint LivenessChannel::find_evidence(const EvidenceSource& source) const {
+  const ReceivedEvidence::Word* word = find_word(source);
+  return word == nullptr ? TimePoint::min() : ReceivedEvidence::read_word(*word, source.tag);
+}
+
+void LivenessChannel::prefetch_evidence(const EvidenceSource& source) const {
+  if (const ReceivedEvidence::Word* word = find_word(source)) {
+    prefetch_value(*word);
+  }
 }
 
 bool LivenessChannel::take_wakeup() {
   const TimePoint time = std::exchange(requested_time_, kNever);
-  return time != kNever && time < wakeup_time_.load();
+  if (time == kNever) {
+    return false;
+  }
+  commands_.flush_values();
+  return time < wakeup_time_.load();
 }
 
 }  // namespace pomona

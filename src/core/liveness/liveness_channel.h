@@ -94,6 +94,7 @@ class LivenessChannel {
   void remove_listing(Label label) { commands_.push_value(liveness_command::RemoveListing{label}); }
   // Returns TimePoint::min() if there is none, or the session is closed.
   [[nodiscard]] TimePoint find_evidence(const EvidenceSource& source) const;
+  void prefetch_evidence(const EvidenceSource& source) const;
   // Makes the thread run by `time`.
   void request_pass(TimePoint time) { requested_time_ = std::min(requested_time_, time); }
   // Follows each slice: the next one must run by `time`, when the evidence of a tunnel may expire.
@@ -115,6 +116,9 @@ class LivenessChannel {
   [[nodiscard]] bool post_notification() { return !has_notification_.exchange(true); }
 
  private:
+  // Returns nullptr if there is none, or the session is closed.
+  [[nodiscard]] const ReceivedEvidence::Word* find_word(const EvidenceSource& source) const;
+
   SpscQueue<liveness_command::Variant> commands_;
   std::atomic<TimePoint> wakeup_time_ = kNever;
   std::atomic<TimePoint> report_deadline_ = kNever;

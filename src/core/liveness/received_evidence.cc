@@ -21,11 +21,11 @@ void ReceivedEvidence::record_evidence(Label label, LabelTag tag, TimePoint time
   }
 }
 
-TimePoint ReceivedEvidence::find_evidence(Label label, LabelTag tag) const {
+const ReceivedEvidence::Word* ReceivedEvidence::find_word(Label label, LabelTag tag) const {
   const std::size_t page_index = label / kLabelsPerPage;
   const auto* directory = root_.find_child(page_index / kDirectorySize);
   const Page* page = directory == nullptr ? nullptr : directory->find_child(page_index);
-  return page == nullptr ? TimePoint::min() : read_word((*page)[get_word_index(label, tag)], tag);
+  return page == nullptr ? nullptr : &(*page)[get_word_index(label, tag)];
 }
 
 }  // namespace pomona

@@ -26,8 +26,8 @@ class ReceivedEvidence {
   Word& get_or_add_word(Label label, LabelTag tag);
   // Only the newest datagram `may_replace_tag`.
   void record_evidence(Label label, LabelTag tag, TimePoint time, bool may_replace_tag);
-  // Returns TimePoint::min() if there is none.
-  [[nodiscard]] TimePoint find_evidence(Label label, LabelTag tag) const;
+  // Returns nullptr if there is none.
+  [[nodiscard]] const Word* find_word(Label label, LabelTag tag) const;
   // Frees the memory in the thread that has allocated it. No reader may remain.
   void clear_evidence() { root_.clear_children(); }
 

@@ -25,8 +25,12 @@ class SpscQueue {
       newest_block_ = newest_block_->next;
     }
     newest_block_->values[count % kBlockSize] = value;
-    pushed_count_.store(count + 1);
+    pushed_count_.store(count + 1, std::memory_order_release);
   }
+
+  // Orders all calls of push_value before the producer's next sequentially consistent load. In push_value,
+  // that would wait for each cache miss of the caller's stores.
+  void flush_values() { pushed_count_.store(pushed_count_.load(std::memory_order_relaxed)); }
 
   // For the consumer. The result is valid until the next call, and nullptr if the queue is empty.
   const Value* pop_value() {

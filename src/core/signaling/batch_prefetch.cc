@@ -64,6 +64,12 @@ void prefetch_batch(const wire::SignalingBatch& batch, LinkId link, const HopTab
       ledger.get_link(out_link).prefetch_entry(hop->path.lsp.tunnel);
     }
   }
+
+  for (const Hop* hop : found_hops) {
+    if (const auto* bound = hop->find_state<downstream::Bound>(); bound != nullptr && bound->link != link) {
+      evidence.prefetch_binding(hop->in_label, bound->link);
+    }
+  }
 }
 
 }  // namespace pomona

@@ -42,6 +42,8 @@ class EvidenceTable {
   // These start loading what confirm_hop and the next listing read.
   void prefetch_entry(Label label) const;
   void prefetch_source(LinkId out_link, Label out_label, LabelTag out_tag) const;
+  // The same for unbind_hop. It reads the entry.
+  void prefetch_binding(Label label, LinkId out_link) const;
 
   void confirm_tail_end(Label label, const AgeLimit& limit);
   // A Resv with `out_label` and `age_ms` has arrived on `out_link`. `downstream_limit` is that of its sender.

@@ -58,8 +58,13 @@ void EvidenceTable::prefetch_source(LinkId out_link, Label out_label, LabelTag o
   const LinkEntries& link = links_.at(out_link);
   link.bindings.prefetch_label(out_label);
   if (link.session != LivenessSessionId{}) {
-    // Nothing depends on the result, so the core does not wait for it.
-    std::ignore = channel_->find_evidence({link.session, out_label, out_tag});
+    channel_->prefetch_evidence({link.session, out_label, out_tag});
+  }
+}
+
+void EvidenceTable::prefetch_binding(Label label, LinkId out_link) const {
+  if (entries_.contains(label)) {
+    prefetch_source(out_link, entries_[label].source.label, entries_[label].source.tag);
   }
 }
 
