@@ -174,9 +174,9 @@ QueryResult<TunnelView> Scenario::find_tunnel(std::string_view tunnel) {
 }
 
 LinkView Scenario::get_link(const std::string& link) {
-  const auto links = query_routers(get_simulator(), &RouterAccess::fetch_links, std::array{link.substr(0, 1)})
-                         .front()
-                         .value();
+  const std::string router = link.substr(0, link.find('_') == std::string::npos ? 1 : link.find('_'));
+  const auto links =
+      query_routers(get_simulator(), &RouterAccess::fetch_links, std::array{router}).front().value();
   return *std::ranges::find(links, link, &LinkView::name);
 }
 

@@ -218,8 +218,86 @@ class Diagnoser {
 
 }  // namespace
 
+bool is_answered(const Graph& graph, const LinkFailure& failure) {
+  const EdgeIndex reverse = graph.get_edge(failure.edge).reverse;
+  return failure.has_both_reports || reverse == kNoEdge || graph.get_details(reverse).adjacency_id == 0;
+}
+
+bool has_independent_failures(const Graph& graph, SrlgIndex& srlg_index,
+                              std::span<const LinkFailure> failures, std::size_t count) {
+  if (failures.size() < count) {
+    return false;
+  }
+  std::vector<EdgeIndex> independent_edges;
+  for (const LinkFailure& failure : failures) {
+    const Edge& edge = graph.get_edge(failure.edge);
+    const std::span<const GroupId> srlgs = graph.get_srlgs(failure.edge);
+    const auto may_share_cause = [&](EdgeIndex other) {
+      return graph.get_edge(other).from == edge.from ||
+             srlg_index.share_site(graph.get_edge(other).to, edge.to) ||
+             std::ranges::find_first_of(srlgs, graph.get_srlgs(other)) != srlgs.end();
+    };
+    if (!is_answered(graph, failure) && std::ranges::none_of(independent_edges, may_share_cause)) {
+      independent_edges.push_back(failure.edge);
+      if (independent_edges.size() == count) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Each search starts at the far end of a failure, and ends at the first router that is known to be reachable.
+std::vector<NodeIndex> find_lost_routers(const Graph& graph, std::span<const LinkFailure> failures,
+                                         NodeIndex own_node) {
+  enum class Mark : std::uint8_t { kUnvisited, kReachable, kLost };
+  std::vector<Mark> marks(graph.get_nodes().size());
+  std::vector<bool> has_failed(graph.get_edges().size());
+  marks[own_node] = Mark::kReachable;
+  for (const LinkFailure& failure : failures) {
+    const Edge& edge = graph.get_edge(failure.edge);
+    marks[edge.from] = Mark::kReachable;
+    if (edge.reverse != kNoEdge) {
+      has_failed[failure.edge] = has_failed[edge.reverse] = true;
+    }
+  }
+  std::vector<NodeIndex> lost_routers;
+  for (const LinkFailure& failure : failures) {
+    const NodeIndex far_end = graph.get_edge(failure.edge).to;
+    if (marks[far_end] != Mark::kUnvisited || is_answered(graph, failure)) {
+      continue;
+    }
+    std::vector<NodeIndex> nodes{far_end};
+    marks[far_end] = Mark::kLost;
+    bool is_reachable = false;
+    for (std::size_t index = 0; index < nodes.size() && !is_reachable; ++index) {
+      for (const EdgeIndex edge : graph.get_node(nodes[index]).out_edges) {
+        const NodeIndex neighbor = graph.get_edge(edge).to;
+        if (!graph.get_edge(edge).is_usable || has_failed[edge]) {
+          continue;
+        }
+        is_reachable |= marks[neighbor] == Mark::kReachable;
+        if (marks[neighbor] == Mark::kUnvisited) {
+          marks[neighbor] = Mark::kLost;
+          nodes.push_back(neighbor);
+        }
+      }
+    }
+    if (is_reachable) {
+      std::ranges::for_each(nodes, [&](NodeIndex node) { marks[node] = Mark::kReachable; });
+    } else {
+      lost_routers.insert(lost_routers.end(), nodes.begin(), nodes.end());
+    }
+  }
+  std::ranges::sort(lost_routers);
+  return lost_routers;
+}
+
 FailureDiagnosis diagnose_failures(const Graph& graph, SrlgIndex& srlg_index,
                                    std::span<const LinkFailure> failures, NodeIndex own_node) {
+  if (has_independent_failures(graph, srlg_index, failures, kMinRegionCauseCount)) {
+    return {.is_region_loss = true, .lost_routers = find_lost_routers(graph, failures, own_node)};
+  }
   return Diagnoser(graph, srlg_index, failures, own_node).run_diagnosis();
 }
 

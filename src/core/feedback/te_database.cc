@@ -314,9 +314,10 @@ void TeDatabase::expire_feedback() {
   absl::erase_if(observations_, [&](const auto& entry) {
     return entry.second.expiry <= now && expire_observation(entry.first, entry.second.scarcity);
   });
-  if (std::erase_if(failures_, [&](const LinkFailure& failure) {
-        return failure.time + kFeedbackLifetime <= now;
-      }) > 0) {
+  const bool has_region_loss = has_independent_failures(graph_, srlg_index_, failures_, kMinRegionCauseCount);
+  const Duration lifetime = has_region_loss ? kRegionFailureLifetime : kFeedbackLifetime;
+  if (std::erase_if(failures_, [&](const LinkFailure& failure) { return failure.time + lifetime <= now; }) >
+      0) {
     is_diagnosis_current_ = false;
     has_feedback_expired_ = true;
   }

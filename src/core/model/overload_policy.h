@@ -44,11 +44,14 @@ class OverloadPolicy {
   // Deferrable output waits until `end_time`.
   void set_batch_end(TimePoint end_time) { batch_end_ = end_time; }
 
+  // The records of lost links wait until `time`, whatever the repair window.
+  void defer_withdrawals(TimePoint time) { withdrawal_time_ = time; }
+
   // Until this time, the router starts no request, move or plan.
   [[nodiscard]] TimePoint get_repair_window_end() const { return repair_window_end_; }
   // Until this time, the record of a lost link waits.
   [[nodiscard]] TimePoint get_withdrawal_time() const {
-    return std::max(repair_window_end_, TimePoint::min() + kWithdrawalLead) - kWithdrawalLead;
+    return std::max(repair_window_end_, withdrawal_time_ + kWithdrawalLead) - kWithdrawalLead;
   }
   // When work of `work_class` may next start.
   [[nodiscard]] TimePoint get_start_time(WorkClass work_class) const;
@@ -85,6 +88,7 @@ class OverloadPolicy {
 
   TimePoint repair_window_end_ = TimePoint::min();
   TimePoint max_repair_window_end_;
+  TimePoint withdrawal_time_ = TimePoint::min();
   TimePoint batch_end_ = TimePoint::min();
   TimePoint planning_time_ = TimePoint::min();  // Planning pauses until then.
   TimePoint low_age_limits_end_ = TimePoint::min();

@@ -15,6 +15,18 @@ namespace pomona {
 
 class BypassRouter {
  public:
+  struct QueuedHop {
+    Priority priority = kLowestPriority;
+    Mbps bandwidth_mbps = 0;
+    DetachedHop detached;
+
+    // Whether `other` goes first: by priority, and then the larger one, which packs better.
+    bool operator<(const QueuedHop& other) const {
+      return std::tuple(other.priority, bandwidth_mbps, other.detached.label) <
+             std::tuple(priority, other.bandwidth_mbps, detached.label);
+    }
+  };
+
   BypassRouter(Context& context, const RouterSettings& settings, TeDatabase& ted, Signaling& signaling);
 
   // The calls below, until the next one of this, avoid `edges`.
@@ -47,18 +59,6 @@ class BypassRouter {
   void fill_status(StatusView& status) const;
 
  private:
-  struct QueuedHop {
-    Priority priority = kLowestPriority;
-    Mbps bandwidth_mbps = 0;
-    DetachedHop detached;
-
-    // Whether `other` goes first: by priority, and then the larger one, which packs better.
-    bool operator<(const QueuedHop& other) const {
-      return std::tuple(other.priority, bandwidth_mbps, other.detached.label) <
-             std::tuple(priority, other.bandwidth_mbps, detached.label);
-    }
-  };
-
   void update_incoming_edges();
   // `blocking_link` is the link that was full or down, if any.
   void route_hop(Hop& hop, LinkId blocking_link);

@@ -4,17 +4,35 @@
 #include <utility>
 
 namespace pomona {
+namespace {
+
+// The failures that arrive within this time share the frames of a flood.
+constexpr Duration kFloodInterval = std::chrono::milliseconds(5);
+constexpr int kNotificationsPerWorkUnit = 2;
+
+}  // namespace
 
 void FailureNotifier::handle_adjacency_down(LinkId link) {
   pending_.erase(link);
   const EdgeIndex edge = ted_.get_graph().find_edge(ted_.get_own_node(), link);
   if (edge != kNoEdge && ted_.get_graph().get_edge(edge).is_usable) {
     ted_.record_failure(edge);
-    forward_failure(edge, kNoNode);
+    is_flooding_ ? flood_failure(edge, kNoLink) : forward_failure(edge, kNoNode);
   }
 }
 
 void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link) {
+  context_.budget.charge(frame.failures_size() / kNotificationsPerWorkUnit);
+  if (is_flooding_) {
+    for (const auto* notifications : {&frame.failures(), &frame.known_failures()}) {
+      for (const wire::FailureNotification& notification : *notifications) {
+        if (const EdgeIndex edge = find_failed_edge(notification); edge != kNoEdge) {
+          flood_failure(edge, arrival_link);
+        }
+      }
+    }
+    return;
+  }
   EdgeList forwarded_edges;
   EdgeList failed_edges;
   for (const wire::FailureNotification& notification : frame.failures()) {
@@ -29,6 +47,11 @@ void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link
     ted_.record_failure(edge);
   }
   const Graph& graph = ted_.get_graph();
+  // The flood that RegionRepair is about to start carries them.
+  if (!forwarded_edges.empty() && frame.repair_feedback().silence_us() > 0 &&
+      has_independent_failures(graph, ted_.get_srlg_index(), ted_.get_failures(), kMinSilentCauseCount)) {
+    forwarded_edges.clear();
+  }
   for (const EdgeIndex edge : forwarded_edges) {
     const EdgeIndex arrival_edge = graph.find_edge(ted_.get_own_node(), arrival_link);
     forward_failure(edge, arrival_edge != kNoEdge ? graph.get_edge(arrival_edge).to : kNoNode);
@@ -40,10 +63,62 @@ void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link
   }
 }
 
+void FailureNotifier::start_flooding() {
+  is_flooding_ = true;
+  flooded_adjacency_ids_.clear();
+  const std::span<const LinkFailure> known_failures = ted_.get_failures();
+  for (const LinkFailure& failure : std::vector(known_failures.begin(), known_failures.end())) {
+    flood_failure(failure.edge, kNoLink);
+    if (failure.has_both_reports) {
+      flood_failure(ted_.get_graph().get_edge(failure.edge).reverse, kNoLink);
+    }
+  }
+}
+
+void FailureNotifier::flood_failure(EdgeIndex edge, LinkId arrival_link) {
+  const std::uint64_t adjacency_id = ted_.get_graph().get_details(edge).adjacency_id;
+  if (std::exchange(flooded_adjacency_ids_[edge], adjacency_id) != adjacency_id) {
+    ted_.record_failure(edge);
+    unflooded_failures_[edge].push_back(arrival_link);
+  } else if (const auto entry = unflooded_failures_.find(edge); entry != unflooded_failures_.end()) {
+    entry->second.push_back(arrival_link);
+  }
+}
+
+void FailureNotifier::run_due_work() {
+  if (context_.now.monotonic < get_next_deadline()) {
+    return;
+  }
+  flood_time_ = context_.now.monotonic + kFloodInterval;
+  const std::vector<LinkId> links = list_notified_links({}, [](NodeIndex /*neighbor*/) { return true; });
+  for (const auto& [edge, arrival_links] : std::exchange(unflooded_failures_, {})) {
+    if (!ted_.get_graph().get_edge(edge).is_usable) {
+      continue;
+    }
+    const wire::FailureNotification notification = make_notification(edge);
+    for (const LinkId link : links) {
+      if (std::ranges::count(arrival_links, link) == 0) {
+        pending_[link].push_back(notification);
+      }
+    }
+  }
+}
+
+void FailureNotifier::add_silence(wire::Frame& frame) const {
+  if (is_silence_open()) {
+    frame.mutable_repair_feedback()->set_silence_us(
+        static_cast<std::uint32_t>((silence_end_time_ - context_.now.monotonic).count()));
+  }
+}
+
 void FailureNotifier::add_known_failures(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
+  add_silence(frame);
   const std::span<const LinkFailure> failures = ted_.get_failures();
   const std::uint64_t new_count =
       ted_.get_failure_count() - std::exchange(sent_failure_counts_[link], ted_.get_failure_count());
+  if (is_flooding_) {
+    return;
+  }
   std::size_t byte_count = 0;
   for (const LinkFailure& failure : failures.last(std::min<std::size_t>(new_count, failures.size()))) {
     if (byte_count < max_bytes && ted_.get_graph().get_edge(failure.edge).is_usable) {
@@ -72,6 +147,7 @@ wire::FailureNotification FailureNotifier::make_notification(EdgeIndex edge) con
 }
 
 void FailureNotifier::fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
+  add_silence(frame);
   auto entry = pending_.extract(link);
   std::size_t byte_count = 0;
   for (wire::FailureNotification& notification : entry.mapped()) {
@@ -148,38 +224,51 @@ bool FailureNotifier::is_covered(NodeIndex receiver, NodeIndex sender) {
          });
 }
 
-// Sends on one link to each router of the own site, and to each other site. `sender` is kNoNode for an own
-// link.
+// `sender` is kNoNode for an own link.
 void FailureNotifier::forward_failure(EdgeIndex edge, NodeIndex sender) {
   const Graph& graph = ted_.get_graph();
   const std::uint64_t adjacency_id = graph.get_details(edge).adjacency_id;
   if (std::exchange(forwarded_adjacency_ids_[edge], adjacency_id) == adjacency_id) {
     return;
   }
-  SrlgIndex& index = ted_.get_srlg_index();
-  const NodeIndex own_node = ted_.get_own_node();
   std::vector<NodeIndex> receivers = list_receivers(edge);
   std::ranges::sort(receivers);
   receivers.erase(std::ranges::unique(receivers).begin(), receivers.end());
-  std::vector<EdgeIndex> own_edges = graph.get_node(own_node).out_edges;
+  const auto is_receiver = [&](NodeIndex neighbor) {
+    return std::ranges::any_of(
+               receivers, [&](NodeIndex node) { return ted_.get_srlg_index().share_site(node, neighbor); }) &&
+           (sender == kNoNode || !is_covered(neighbor, sender));
+  };
   // After a silent cut, another link of the same conduit may only seem to be up.
-  const std::span<const GroupId> srlgs = graph.get_srlgs(edge);
+  for (const LinkId link : list_notified_links(graph.get_srlgs(edge), is_receiver)) {
+    pending_[link].push_back(make_notification(edge));
+  }
+}
+
+std::vector<LinkId> FailureNotifier::list_notified_links(std::span<const GroupId> srlgs,
+                                                         const std::function<bool(NodeIndex)>& is_receiver) {
+  const Graph& graph = ted_.get_graph();
+  SrlgIndex& index = ted_.get_srlg_index();
+  const NodeIndex own_node = ted_.get_own_node();
+  std::vector<EdgeIndex> own_edges = graph.get_node(own_node).out_edges;
   std::ranges::stable_sort(own_edges, {}, [&](EdgeIndex own_edge) {
     return std::pair(std::ranges::find_first_of(srlgs, graph.get_srlgs(own_edge)) != srlgs.end(),
                      graph.get_edge(own_edge).delay_us);
   });
   std::vector<NodeIndex> notified;
+  std::vector<LinkId> links;
   for (const EdgeIndex own_edge : own_edges) {
     const NodeIndex neighbor = graph.get_edge(own_edge).to;
     const auto shares_site = [&](NodeIndex node) { return index.share_site(node, neighbor); };
     const bool is_notified = shares_site(own_node) ? std::ranges::count(notified, neighbor) > 0
                                                    : std::ranges::any_of(notified, shares_site);
     if (graph.get_edge(own_edge).is_usable && !is_notified && !ted_.has_failed(own_edge) &&
-        std::ranges::any_of(receivers, shares_site) && (sender == kNoNode || !is_covered(neighbor, sender))) {
+        is_receiver(neighbor)) {
       notified.push_back(neighbor);
-      pending_[graph.get_details(own_edge).link].push_back(make_notification(edge));
+      links.push_back(graph.get_details(own_edge).link);
     }
   }
+  return links;
 }
 
 }  // namespace pomona

@@ -1,19 +1,37 @@
 // Tells the routers that may have lost a link to the same failure that an adjacency has ended. No router sees
 // all links of a conduit, and each must name the failed SRLG to choose its plan. Nobody else is woken: the
 // other routers learn of the failure from the repairs, and from the topology records that follow.
+// Only after the loss of a region do the notifications flood. See RegionRepair.
 #pragma once
+
+#include <map>
 
 #include "core/feedback/te_database.h"
 #include "core/wire/frame.pb.h"
 
 namespace pomona {
 
+// This many independent silent failures start a flood. No single conduit, router or site causes two.
+inline constexpr std::size_t kMinSilentCauseCount = 3;
+
 class FailureNotifier {
  public:
-  explicit FailureNotifier(TeDatabase& ted) : ted_(ted) {}
+  FailureNotifier(Context& context, TeDatabase& ted) : context_(context), ted_(ted) {}
 
   void handle_adjacency_down(LinkId link);
   void handle_frame(const wire::Frame& frame, LinkId arrival_link);
+
+  // Until `end_time`, more leases of a silent failure may expire.
+  void extend_silence(TimePoint end_time) { silence_end_time_ = std::max(silence_end_time_, end_time); }
+  [[nodiscard]] bool is_silence_open() const { return context_.now.monotonic < silence_end_time_; }
+
+  // Between these two calls, the failures of the TED and all further ones go to every neighboring site.
+  void start_flooding();
+  void stop_flooding() { is_flooding_ = false; }
+  void run_due_work();
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return unflooded_failures_.empty() ? kNever : flood_time_;
+  }
 
   [[nodiscard]] bool has_notifications_for(LinkId link) const {
     return !pending_.empty() && pending_.contains(link);
@@ -31,12 +49,27 @@ class FailureNotifier {
   [[nodiscard]] bool is_explained(EdgeIndex edge);
   [[nodiscard]] bool is_covered(NodeIndex receiver, NodeIndex sender);
   void forward_failure(EdgeIndex edge, NodeIndex sender);
+  // `arrival_link` is kNoLink for an own failure.
+  void flood_failure(EdgeIndex edge, LinkId arrival_link);
+  // Returns the working link of the least delay to each router of the own site, and to each other site, of
+  // those for which `is_receiver` holds. Links that share one of `srlgs` come last.
+  [[nodiscard]] std::vector<LinkId> list_notified_links(std::span<const GroupId> srlgs,
+                                                        const std::function<bool(NodeIndex)>& is_receiver);
+  void add_silence(wire::Frame& frame) const;
 
+  Context& context_;
   TeDatabase& ted_;
+  TimePoint silence_end_time_;
   absl::flat_hash_map<LinkId, std::vector<wire::FailureNotification>> pending_;
   // The TED keeps only its latest failures, so it cannot stop a notification from circling.
   absl::flat_hash_map<EdgeIndex, std::uint64_t> forwarded_adjacency_ids_;
   absl::flat_hash_map<LinkId, std::uint64_t> sent_failure_counts_;
+
+  bool is_flooding_ = false;
+  TimePoint flood_time_;
+  absl::flat_hash_map<EdgeIndex, std::uint64_t> flooded_adjacency_ids_;
+  // With the links on which each has arrived.
+  std::map<EdgeIndex, absl::InlinedVector<LinkId, 4>> unflooded_failures_;
 };
 
 }  // namespace pomona

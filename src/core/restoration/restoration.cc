@@ -44,8 +44,9 @@ Restoration::Restoration(Context& context, const RouterSettings& settings, TeDat
       signaling_(signaling),
       repair_(signaling.get_segment_repair()),
       plans_(plans),
-      notifier_(ted),
-      router_(context, settings, ted, signaling) {
+      notifier_(context, ted),
+      router_(context, settings, ted, signaling),
+      region_(context, settings, ted, repair_, notifier_, router_) {
   datagrams.add_handler(wire::DatagramPayload::kAbandoned, [this](const auto& payload, auto&& /*bytes*/) {
     router_.handle_abandoned_lsps(payload.abandoned());
   });
@@ -53,12 +54,14 @@ Restoration::Restoration(Context& context, const RouterSettings& settings, TeDat
 
 void Restoration::handle_adjacency_down(LinkId link, bool is_silent) {
   if (is_silent) {
-    silence_ends_at_ = context_.now.monotonic + settings_.timers.keepalive_interval;
+    const TimePoint end_time = context_.now.monotonic + settings_.timers.keepalive_interval;
+    notifier_.extend_silence(end_time);
     // The lease at the other end of the link may expire that much later.
-    repair_.postpone_timeouts(silence_ends_at_);
+    repair_.postpone_timeouts(end_time);
   }
   if (settings_.restoration.repairs_segments()) {
     notifier_.handle_adjacency_down(link);
+    region_.handle_adjacency_down();
   }
 }
 
@@ -69,8 +72,14 @@ Duration Restoration::get_withdrawal_delay() const {
 }
 
 void Restoration::run_due_work() {
+  region_.update_state();
+  notifier_.run_due_work();
   repair_.run_due_work();
   take_detached_hops();
+  if (region_.is_active()) {
+    region_.run_due_work();
+    signaling_.resume_waiting_hops();
+  }
   if (!detached_hops_.empty() || router_.has_queued_hops()) {
     repair_detached_hops();
     signaling_.resume_waiting_hops();
@@ -86,7 +95,8 @@ TimePoint Restoration::get_next_deadline() const {
   if (router_.has_queued_hops() || router_.has_abandoned_lsps()) {
     return context_.now.monotonic;
   }
-  return std::min(repair_.get_next_deadline(), detached_hops_.empty() ? kNever : get_batch_time());
+  return std::min({repair_.get_next_deadline(), notifier_.get_next_deadline(), region_.get_next_deadline(),
+                   detached_hops_.empty() ? kNever : get_batch_time()});
 }
 
 TimePoint Restoration::get_batch_time() const {
@@ -97,9 +107,18 @@ void Restoration::fill_status(StatusView& status) const {
   status.has_pending_work |= get_next_deadline() != kNever;
   status.counters["repairs_planned"] = planned_repair_count_;
   router_.fill_status(status);
+  region_.fill_status(status);
 }
 
 void Restoration::take_detached_hops() {
+  if (region_.is_active()) {
+    std::ranges::copy(repair_.take_detached_hops(), std::back_inserter(detached_hops_));
+    for (const DetachedHop& detached : std::exchange(detached_hops_, {})) {
+      region_.add_hop(detached);
+    }
+    next_batch_time_.reset();
+    return;
+  }
   const bool was_waiting = !detached_hops_.empty();
   std::vector<Duration> times;  // From here to the head-ends, on the old routes.
   for (const DetachedHop& detached : repair_.take_detached_hops()) {
@@ -167,7 +186,7 @@ void Restoration::start_planned_batch() {
 void Restoration::handle_feedback(const wire::RepairFeedback& feedback) {
   router_.get_full_links().handle_feedback(feedback);
   const Duration silence = std::min(Duration(feedback.silence_us()), settings_.timers.keepalive_interval);
-  silence_ends_at_ = std::max(silence_ends_at_, context_.now.monotonic + silence);
+  notifier_.extend_silence(context_.now.monotonic + silence);
 }
 
 void Restoration::add_feedback(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
@@ -177,18 +196,14 @@ void Restoration::add_feedback(LinkId link, wire::Frame& frame, std::size_t max_
     return;
   }
   notifier_.add_known_failures(link, frame, max_bytes / 2);
-  wire::RepairFeedback& feedback = *frame.mutable_repair_feedback();
-  router_.get_full_links().fill_feedback(link, feedback, max_bytes / 2);
-  if (context_.now.monotonic < silence_ends_at_) {
-    feedback.set_silence_us(static_cast<std::uint32_t>((silence_ends_at_ - context_.now.monotonic).count()));
-  }
+  router_.get_full_links().fill_feedback(link, *frame.mutable_repair_feedback(), max_bytes / 2);
 }
 
 // A link of a conduit that has failed silently may be down although its lease has not expired yet.
 std::vector<EdgeIndex> Restoration::list_excluded_edges() {
   const auto failed_edges = ted_.get_failed_edges();
   std::vector<EdgeIndex> edges(failed_edges.begin(), failed_edges.end());
-  if (context_.now.monotonic < silence_ends_at_) {
+  if (notifier_.is_silence_open()) {
     for (const GroupId srlg : ted_.get_diagnosis().unconfirmed_srlgs) {
       std::ranges::copy(ted_.get_srlg_index().find_edges(srlg), std::back_inserter(edges));
     }
@@ -200,7 +215,7 @@ std::vector<EdgeIndex> Restoration::list_excluded_edges() {
 bool Restoration::follow_plan(Hop& hop) {
   const LinkId lost_link = get_lost_link(hop);
   const FailureDiagnosis& diagnosis = ted_.get_diagnosis();
-  const bool is_guess = diagnosis.suspects.empty() && context_.now.monotonic < silence_ends_at_;
+  const bool is_guess = diagnosis.suspects.empty() && notifier_.is_silence_open();
   const Route& route = hop.path.explicit_route;
   for (const GroupId srlg : is_guess ? diagnosis.unconfirmed_srlgs : diagnosis.suspects) {
     const LinkPlan* plan = settings_.restoration.plans ? plans_.find_plan(lost_link, srlg) : nullptr;

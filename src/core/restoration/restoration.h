@@ -4,6 +4,8 @@
 // 1. The routers near the failure exchange notifications until they can name the failed SRLG.
 // 2. The router after the failure takes the LSP's bypass from the plan of that SRLG.
 // 3. BypassRouter searches one for each other LSP, and for each repair that is blocked.
+//
+// After the loss of a region, RegionRepair replaces the first two steps.
 #pragma once
 
 #include <deque>
@@ -11,6 +13,7 @@
 #include "core/restoration/bypass_router.h"
 #include "core/restoration/failure_notifier.h"
 #include "core/restoration/plan_table.h"
+#include "core/restoration/region_repair.h"
 #include "core/signaling/signaling.h"
 
 namespace pomona {
@@ -22,6 +25,9 @@ class Restoration {
 
   // Follows Signaling::handle_adjacency_down. `is_silent` if a lease has expired.
   void handle_adjacency_down(LinkId link, bool is_silent);
+  void set_silence_source(std::function<bool(LinkId)> is_silent) {
+    region_.set_silence_source(std::move(is_silent));
+  }
   [[nodiscard]] FailureNotifier& get_notifier() { return notifier_; }
   [[nodiscard]] const FailureNotifier& get_notifier() const { return notifier_; }
 
@@ -54,11 +60,11 @@ class Restoration {
   const PlanTable& plans_;
   FailureNotifier notifier_;
   BypassRouter router_;
+  RegionRepair region_;
 
   std::deque<DetachedHop> detached_hops_;     // Not looked up in the plans yet.
   TimePoint diagnosis_deadline_;              // `detached_hops_` wait no longer for further notifications.
   std::optional<TimePoint> next_batch_time_;  // Once the first of `detached_hops_` have started.
-  TimePoint silence_ends_at_;                 // Until then, more leases of a silent failure may expire.
   std::vector<EdgeIndex> excluded_edges_;     // For the repairs of this slice.
   std::vector<const LinkPlan*> used_plans_;   // In this slice.
 

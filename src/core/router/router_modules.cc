@@ -1,5 +1,7 @@
 #include "core/router/router_modules.h"
 
+#include "core/adjacency/adjacency_table.h"
+
 namespace pomona {
 namespace {
 
@@ -45,6 +47,13 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       [this](LinkId link) { return link_state.is_adjacency_up(link); });
   ted.get_finder().set_reachability_source(std::bind_front(&LinkState::is_reachable, &link_state));
   ted.get_topology_poll().set_record_source(std::bind_front(&LinkState::get_topology_body, &link_state));
+  restoration.set_silence_source([this](LinkId link) {
+    liveness.update_link(link);
+    const Adjacency* adjacency = link_state.get_adjacencies().find_adjacency(link);
+    return adjacency != nullptr && adjacency->is_up() &&
+           context.now.monotonic - adjacency->get_last_arrival_time() >
+               get_lease_timers(adjacency->get_negotiated_timers()).keepalive_interval * 5 / 2;
+  });
   // A full disk keeps the log from becoming ready, but not from knowing the tunnels.
   forwarding.set_current_tunnels_check([this] {
     return log.has_read_quorum() && tunnels_digest && tunnels_digest == log.find_state_digest() &&

@@ -116,6 +116,17 @@ void SegmentRepair::record_path_error(const Hop& hop) {
   }
 }
 
+// Each Broken hop has a timer.
+void SegmentRepair::fail_broken_hops(const std::function<bool(const Hop&)>& is_lost) {
+  context_.budget.charge(kHopStepUnits * timers_.size());
+  for (const auto& [time, label] : timers_) {
+    if (Hop* hop = hops_.find_by_label(label);
+        hop != nullptr && hop->has_state<downstream::Broken>() && is_lost(*hop)) {
+      lifecycle_.fail_hop(*hop);
+    }
+  }
+}
+
 bool SegmentRepair::handle_abandoned_lsp(LspId lsp, std::span<const LinkId> lost_links,
                                          PlannedRoute planned_route) {
   Hop* hop = hops_.find(lsp);

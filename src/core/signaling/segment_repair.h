@@ -62,6 +62,8 @@ class SegmentRepair {
   // on it.
   [[nodiscard]] Mbps estimate_incoming_free_mbps(LinkId link, Priority priority) const;
   void abandon_hop(Hop& hop) { lifecycle_.tear_down_hop(hop); }
+  // Ends each Broken hop for which `is_lost` holds, without waiting for its timeout.
+  void fail_broken_hops(const std::function<bool(const Hop&)>& is_lost);
   // A router beyond `lost_links` has abandoned `lsp`, which ends unless a repair has taken it off them.
   // Returns false if this router has no hop that could tell the head-end.
   bool handle_abandoned_lsp(LspId lsp, std::span<const LinkId> lost_links, PlannedRoute planned_route);

@@ -21,6 +21,9 @@ constexpr std::uint32_t kMaxRevealingRefusals = 16;
 // what they hold only briefly.
 constexpr Duration kMinContentionTime = milliseconds(150);
 constexpr Duration::rep kContentionRoundTrips = 4;
+// A restoration whose tail-end lies in a lost region waits for the records of that loss in steps of this
+// time.
+constexpr Duration kLostRegionCheckInterval = milliseconds(400);
 constexpr Duration kFirstBackoff = milliseconds(4);
 constexpr Duration kMaxBackoff = milliseconds(200);
 
@@ -47,6 +50,13 @@ std::vector<BlockingLink> describe_shortages(const Graph& graph, const Setup& se
 bool may_change_path(const Tunnel* tunnel) {
   return tunnel->active &&
          (tunnel->uncommitted || tunnel->change || tunnel->find_lsp(LspRole::kReroute) != nullptr);
+}
+
+// Until the database shows `router` as unreachable, each search for it would visit the whole graph.
+bool is_in_unrecorded_lost_region(TeDatabase& ted, RouterId router) {
+  const NodeIndex node = ted.get_graph().find_node(router);
+  return std::ranges::binary_search(ted.get_diagnosis().lost_routers, node) &&
+         ted.get_finder().is_reachable(node);
 }
 
 }  // namespace
@@ -244,6 +254,8 @@ bool SetupEngine::delay_search(Setup& setup, SearchCursor cursor) {
   if (const TimePoint end = std::max(setup.deadline, setup.started + kMoveTimeout);
       setup.is_request() && setup.tunnel->is_moving() && get_now() < end) {
     queue_.set_state(setup, setup_state::AwaitingMove{}, end);
+  } else if (setup.is_restoration() && is_in_unrecorded_lost_region(ted_, setup.demand->tail_end)) {
+    queue_.set_state(setup, setup_state::HoldDown{}, get_now() + kLostRegionCheckInterval);
   } else if (std::ranges::any_of(setup.displacements, is_running)) {
     queue_.set_state(setup, setup_state::AwaitingPartner{});
   } else if (const auto hold_end =

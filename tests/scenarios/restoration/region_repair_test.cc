@@ -1,0 +1,137 @@
+// The repairs after the silent loss of many routers. See journal/machine-loss-repairs.md.
+#include <fmt/core.h>
+
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+// A grid of 8 by 8 routers, whose inner 4 by 4 fail. The rows and columns around those have a higher metric.
+class RegionRepairs : public Scenario {
+ protected:
+  static constexpr int kSideLength = 8;
+
+  static std::string get_router(int row, int column) { return fmt::format("r{}{}", row, column); }
+  static bool is_in_region(int index) { return index >= 2 && index < kSideLength - 2; }
+
+  void SetUp() override {
+    std::vector<ScenarioLink> links;
+    for (int line = 0; line < kSideLength; ++line) {
+      const std::uint32_t metric = is_in_region(line) ? 10 : 30;
+      for (int index = 0; index + 1 < kSideLength; ++index) {
+        links.push_back(
+            {.name = get_router(line, index) + "_" + get_router(line, index + 1), .metric = metric});
+        links.push_back(
+            {.name = get_router(index, line) + "_" + get_router(index + 1, line), .metric = metric});
+      }
+    }
+    start_network(links);
+  }
+
+  template <typename Action>
+  void apply_to_region() {
+    for (int row = 2; is_in_region(row); ++row) {
+      for (int column = 2; is_in_region(column); ++column) {
+        apply_action(Action{get_router(row, column)});
+      }
+    }
+  }
+
+  std::uint64_t sum_counter(const std::string& name) {
+    std::uint64_t sum = 0;
+    for (int row = 0; row < kSideLength; ++row) {
+      for (int column = 0; column < kSideLength; ++column) {
+        sum += is_in_region(row) && is_in_region(column)
+                   ? 0
+                   : get_status(get_router(row, column)).counters.at(name);
+      }
+    }
+    return sum;
+  }
+};
+
+TEST_F(RegionRepairs, LspsWithBothEndsNeedNoHeadEnd) {
+  for (int row = 2; is_in_region(row); ++row) {
+    add_tunnel(get_router(row, 0) + "/through", {.tail_end = get_router(row, 7), .bandwidth_mbps = 10});
+    add_tunnel(get_router(row, 3) + "/outward", {.tail_end = get_router(row, 7), .bandwidth_mbps = 10});
+  }
+  wait_for_convergence();
+
+  apply_to_region<PauseRouterAction>();
+  run_for(Timers{}.hold_time + 200ms);
+
+  for (int row = 2; is_in_region(row); ++row) {
+    const TunnelEvent event = get_events(get_router(row, 0) + "/through").back();
+    EXPECT_EQ(event.state, TunnelState::kUp);
+    EXPECT_EQ(event.cause, ChangeCause::kRestoration);
+    EXPECT_EQ(event.setup.attempt_count, 0);
+  }
+  apply_to_region<ResumeRouterAction>();
+}
+
+TEST_F(RegionRepairs, LspsWithALostEndReleaseTheirBandwidthAtOnce) {
+  add_tunnel("r30/inward", {.tail_end = "r33", .bandwidth_mbps = 500});
+  add_tunnel("r33/outward", {.tail_end = "r37", .bandwidth_mbps = 500});
+  wait_for_convergence();
+  const std::uint64_t attempt_count = sum_counter("setup_attempts");
+
+  apply_to_region<PauseRouterAction>();
+  run_for(Timers{}.hold_time + 50ms);
+
+  EXPECT_EQ(get_link("r30_r31").reserved_mbps, 0);
+  EXPECT_EQ(get_link("r36_r37").reserved_mbps, 0);
+  run_for(2s);
+  EXPECT_EQ(get_tunnel("r30/inward").reason.value().code, ReasonCode::kUnreachable);
+  EXPECT_EQ(sum_counter("setup_attempts"), attempt_count);
+  apply_to_region<ResumeRouterAction>();
+}
+
+// The four rows around the region hold one large tunnel each, and only if the small ones leave them the room.
+TEST_F(RegionRepairs, LargeTunnelsOfAllRoutersPrecedeTheSmallOnes) {
+  for (int row = 2; is_in_region(row); ++row) {
+    for (int index = 0; index < 5; ++index) {
+      add_tunnel(fmt::format("{}/small{}", get_router(row, 0), index),
+                 {.tail_end = get_router(row, 7), .bandwidth_mbps = 40});
+    }
+    add_tunnel(get_router(row, 0) + "/large", {.tail_end = get_router(row, 7), .bandwidth_mbps = 800});
+  }
+  wait_for_convergence();
+
+  apply_to_region<PauseRouterAction>();
+  run_for(Timers{}.hold_time + 200ms);
+
+  for (int row = 2; is_in_region(row); ++row) {
+    const TunnelEvent event = get_events(get_router(row, 0) + "/large").back();
+    EXPECT_EQ(event.state, TunnelState::kUp) << row;
+    EXPECT_EQ(event.cause, ChangeCause::kRestoration) << row;
+  }
+  apply_to_region<ResumeRouterAction>();
+}
+
+// Some leases expire, so the other links of the region count as failed although they recover.
+TEST_F(RegionRepairs, RegionThatResumesBeforeAllLeasesExpireGetsItsTunnelsBack) {
+  add_tunnel("r30/inward", {.tail_end = "r33", .bandwidth_mbps = 500});
+  add_tunnel("r40/through", {.tail_end = "r47", .bandwidth_mbps = 500});
+  for (Duration pause = 640ms; pause < Timers{}.hold_time; pause += 40ms) {
+    apply_to_region<PauseRouterAction>();
+    run_for(pause);
+    apply_to_region<ResumeRouterAction>();
+    wait_for_convergence();
+
+    EXPECT_TRUE(get_tunnel("r30/inward").is_up) << pause.count();
+    EXPECT_TRUE(get_tunnel("r40/through").is_up) << pause.count();
+  }
+  EXPECT_GT(sum_counter("region_losses"), 0);
+}
+
+TEST_F(RegionRepairs, OneSilentRouterIsNoRegion) {
+  add_tunnel("r30/through", {.tail_end = "r37", .bandwidth_mbps = 500});
+  apply_action(PauseRouterAction{"r33"});
+  run_for(2s);
+
+  EXPECT_EQ(sum_counter("region_losses"), 0);
+  apply_action(ResumeRouterAction{"r33"});
+}
+
+}  // namespace
+}  // namespace pomona
