@@ -51,7 +51,7 @@ A store to a mapped page needs no thread, but has the first row's flaw, and a pa
 A clock step is not a gap. My first design recorded the skipped time as unknown, but a clock that visits 1970 would then have made all history unknown. No real time is skipped, so lengths come from the monotonic clock, and what lasts
 moves with the step. The heartbeat has the kernel's boot ID, so this also holds while the router is dead. Expiry deletes at most a day each hour, so a clock that is briefly years ahead erases little.
 
-Steps have since been redesigned: see [record-clock](record-clock.md). A failure of an own tunnel now also starts a pass, 400 ms later.
+The time from the last heartbeat or evidence until a failure is certain has since become [unknown](bugs/outage_start_is_imprecise.md), so the early starts below no longer count as down. Steps have been redesigned: see [record-clock](record-clock.md). A failure of an own tunnel now also starts a pass, 400 ms later.
 
 ## Measurements
 

@@ -56,6 +56,13 @@ std::pair<PreemptionGuard::Verdict, bool> try_row(std::span<PreemptionGuard* con
   return {verdict, false};
 }
 
+void keep_run_with_standbys(PreemptionGuard& guard, const TunnelSpec& spec) {
+  guard.keep_run();
+  if (spec.protection == Protection::kStandby) {
+    guard.build_standbys();
+  }
+}
+
 }  // namespace
 
 std::vector<TunnelName> choose_safe_deletions(ChangeTarget& target, const ChangeJob& job,
@@ -137,10 +144,7 @@ void choose_restore_modes(ChangeTarget& target, const ChangeJob& job,
         message += "; the tunnel is up, so it was kept as it is";
       } else {
         guard.keep_run();
-        standby_guard.keep_run();
-        if (view.spec.protection == Protection::kStandby) {
-          standby_guard.build_standbys();
-        }
+        keep_run_with_standbys(standby_guard, view.spec);
         submission.mode = must_stay_up ? RestoreMode::kOrdinary : RestoreMode::kAlwaysSave;
         wave.push_back(submission);
       }

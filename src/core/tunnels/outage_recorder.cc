@@ -297,12 +297,8 @@ void OutageRecorder::append_update(std::uint64_t number, RecordCache& records, O
     update.is_settled = get_now() >= outage.detection_time + kOutageSettlingTime || update.is_withdrawn;
     if (update.cause != ChangeCause::kStart) {
       locate_failure(outage, records);
-      if (update.is_settled && !update.is_withdrawn) {
-        unknown_start = find_unknown_start(outage, records);
-        if (const TimePoint certain_start = find_certain_start(outage); certain_start > outage.start) {
-          unknown_start = std::min(unknown_start, std::exchange(outage.start, certain_start));
-        }
-      }
+      unknown_start =
+          update.is_settled && !update.is_withdrawn ? split_unknown_time(outage, records) : kNever;
     } else if (update.is_settled && !update.end) {
       // The crash may have lost the outage of a failure, or the head-end may have missed that failure.
       add_down_links(outage, records, update);
@@ -365,13 +361,16 @@ TimePoint OutageRecorder::find_unknown_start(const PendingOutage& outage, Record
              : kNever;
 }
 
-TimePoint OutageRecorder::find_certain_start(const PendingOutage& outage) {
-  if (outage.is_suspected || outage.update.precedes_session || !is_failure_cause(outage.update.cause)) {
-    return outage.start;
-  }
+TimePoint OutageRecorder::split_unknown_time(PendingOutage& outage, RecordCache& records) const {
+  const TimePoint unknown_start = find_unknown_start(outage, records);
   // A head-end that was paused detects the expiry of its evidence late.
-  return std::max(outage.start, std::min({outage.link_failure_time, outage.detection_time,
-                                          outage.evidence_time + kMaxEvidenceAge}));
+  const TimePoint certain_start =
+      std::min({outage.link_failure_time, outage.detection_time, outage.evidence_time + kMaxEvidenceAge});
+  if (outage.is_suspected || outage.update.precedes_session || !is_failure_cause(outage.update.cause) ||
+      certain_start <= outage.start) {
+    return unknown_start;
+  }
+  return std::min(unknown_start, std::exchange(outage.start, certain_start));
 }
 
 bool OutageRecorder::match_losses(PendingOutage& outage, EdgeIndex edge, TimePoint earliest_detection,

@@ -85,8 +85,9 @@ class OutageRecorder : HeadEndPart {
   void add_down_links(const PendingOutage& outage, RecordCache& records, OutageUpdate& update) const;
   // Returns since when the path may have been broken before the stored outage, or kNever.
   [[nodiscard]] TimePoint find_unknown_start(const PendingOutage& outage, RecordCache& records) const;
-  // Returns since when an outage that no report has dated is certain, or else its start.
-  [[nodiscard]] static TimePoint find_certain_start(const PendingOutage& outage);
+  // Moves the start of `outage` to the time from which it is certain. Returns the start of the unknown time
+  // before it, or kNever.
+  TimePoint split_unknown_time(PendingOutage& outage, RecordCache& records) const;
   // Returns when a neighbor last heard this router within `interval`, as far as its losses tell.
   [[nodiscard]] UnixTime find_last_activity_time(UnixInterval interval, RecordCache& records) const;
   // Returns what the wall clock, as it is now, would have shown at `time`, when it showed `wall`.
