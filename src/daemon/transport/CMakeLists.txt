@@ -1,2 +1,2 @@
 pomona_add_module(transport DEPENDS files config emulation liveness model OpenSSL::SSL
-                  PRIVATE_DEPENDS absl::strings Boost::headers Threads::Threads)
+                  PRIVATE_DEPENDS absl::strings Boost::headers PkgConfig::nettle Threads::Threads)

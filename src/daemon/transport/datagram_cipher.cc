@@ -1,5 +1,7 @@
 #include "daemon/transport/datagram_cipher.h"
 
+#include <nettle/gcm.h>
+#include <nettle/memops.h>
 #include <openssl/hmac.h>
 
 #include <bit>
@@ -18,6 +20,18 @@ using boost::endian::store_big_u64;
 
 constexpr std::uint64_t kReplayWindowSize = 64;
 constexpr std::size_t kPayloadOffset = EpochCipher::kHeaderBytes + sizeof(std::uint64_t);
+
+// Authenticates the header of `datagram`, and returns the bytes between that and the tag.
+std::span<unsigned char> begin_datagram(gcm_aes128_ctx& context, const DatagramSecrets& secrets,
+                                        std::uint64_t sequence, std::span<unsigned char> datagram) {
+  auto nonce = secrets.iv;
+  unsigned char* counter = &nonce[nonce.size() - sizeof(sequence)];
+  store_big_u64(counter, load_big_u64(counter) ^ sequence);
+  gcm_aes128_set_key(&context, secrets.key.data());
+  gcm_aes128_set_iv(&context, nonce.size(), nonce.data());
+  gcm_aes128_update(&context, EpochCipher::kHeaderBytes, datagram.data());
+  return datagram.first(datagram.size() - EpochCipher::kTagBytes).subspan(EpochCipher::kHeaderBytes);
+}
 
 }  // namespace
 
@@ -49,39 +63,32 @@ void ReplayWindow::record_sequence(std::uint64_t sequence) {
   seen_mask_ |= std::uint64_t{1} << (highest_sequence_ - sequence);
 }
 
-EpochCipher::EpochCipher(const DatagramSecrets& secrets, bool is_sealing)
-    : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free), iv_(secrets.iv), is_sealing_(is_sealing) {
-  POMONA_CHECK(context_ != nullptr && EVP_CipherInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr,
-                                                        secrets.key.data(), nullptr, is_sealing ? 1 : 0) == 1,
-               "cannot set up AES-128-GCM: {}", take_tls_error());
+void EpochCipher::encrypt_datagram(std::uint64_t sequence, std::span<unsigned char> datagram) const {
+  gcm_aes128_ctx context;
+  const std::span text = begin_datagram(context, secrets_, sequence, datagram);
+  gcm_aes128_encrypt(&context, text.size(), text.data(), text.data());
+  gcm_aes128_digest(&context, kTagBytes, datagram.last<kTagBytes>().data());
 }
 
-bool EpochCipher::transform_datagram(std::uint64_t sequence, std::span<unsigned char> datagram) {
-  auto nonce = iv_;
-  unsigned char* counter = &nonce[nonce.size() - sizeof(sequence)];
-  store_big_u64(counter, load_big_u64(counter) ^ sequence);
-  const std::span text = datagram.subspan(kHeaderBytes, datagram.size() - kHeaderBytes - kTagBytes);
-  unsigned char* tag = datagram.last<kTagBytes>().data();
-  EVP_CIPHER_CTX* context = context_.get();
-  int size = 0;
-  return EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), -1) == 1 &&
-         EVP_CipherUpdate(context, nullptr, &size, datagram.data(), kHeaderBytes) == 1 &&
-         EVP_CipherUpdate(context, text.data(), &size, text.data(), static_cast<int>(text.size())) == 1 &&
-         (is_sealing_ || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag) == 1) &&
-         EVP_CipherFinal_ex(context, tag, &size) == 1 &&
-         (!is_sealing_ || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
+bool EpochCipher::decrypt_datagram(std::uint64_t sequence, std::span<unsigned char> datagram) const {
+  gcm_aes128_ctx context;
+  const std::span text = begin_datagram(context, secrets_, sequence, datagram);
+  gcm_aes128_decrypt(&context, text.size(), text.data(), text.data());
+  std::array<unsigned char, kTagBytes> tag{};
+  gcm_aes128_digest(&context, tag.size(), tag.data());
+  return memeql_sec(tag.data(), datagram.last<kTagBytes>().data(), tag.size()) != 0;
 }
 
 DatagramSealer::DatagramSealer(DatagramSecretSource source, std::uint64_t last_sequence)
     : connection_id_(load_big_u64(source(0).connection_id.data())),
       last_sequence_(last_sequence),
-      cipher_(source(last_sequence / kDatagramsPerEpoch), /*is_sealing=*/true),
+      cipher_(source(last_sequence / kDatagramsPerEpoch)),
       source_(std::move(source)) {}
 
 void DatagramSealer::seal_datagram(const DatagramContent& content, std::string& output) {
   const std::uint64_t sequence = ++last_sequence_;
   if (sequence % kDatagramsPerEpoch == 0) {
-    cipher_ = EpochCipher(source_(sequence / kDatagramsPerEpoch), /*is_sealing=*/true);
+    cipher_ = EpochCipher(source_(sequence / kDatagramsPerEpoch));
   }
   const std::size_t size = kDatagramEnvelopeBytes + content.payload.size();
   POMONA_CHECK(size <= kMaxDatagramBytes, "a datagram has {} bytes; the limit is {}", size,
@@ -92,14 +99,13 @@ void DatagramSealer::seal_datagram(const DatagramContent& content, std::string& 
   store_big_u64(datagram + kDatagramSequenceOffset, sequence);
   store_big_u64(datagram + EpochCipher::kHeaderBytes, content.due_time_us);
   std::ranges::copy(content.payload, datagram + kPayloadOffset);
-  POMONA_CHECK(cipher_.transform_datagram(sequence, {datagram, size}), "cannot encrypt a datagram: {}",
-               take_tls_error());
+  cipher_.encrypt_datagram(sequence, {datagram, size});
 }
 
 DatagramOpener::DatagramOpener(DatagramSecretSource source, std::uint64_t last_sequence)
     : connection_id_(load_big_u64(source(0).connection_id.data())),
       window_(last_sequence),
-      cipher_(source(last_sequence / kDatagramsPerEpoch), /*is_sealing=*/false),
+      cipher_(source(last_sequence / kDatagramsPerEpoch)),
       source_(std::move(source)) {}
 
 std::optional<std::uint64_t> DatagramOpener::read_connection_id(std::span<const unsigned char> datagram) {
@@ -119,10 +125,9 @@ std::optional<DatagramContent> DatagramOpener::open_datagram(std::span<unsigned 
   }
   const bool is_next_epoch = epoch > current_epoch;
   if (is_next_epoch && !next_cipher_) {
-    next_cipher_.emplace(source_(epoch), /*is_sealing=*/false);
+    next_cipher_.emplace(source_(epoch));
   }
-  if (!(is_next_epoch ? *next_cipher_ : cipher_).transform_datagram(sequence, datagram)) {
-    take_tls_error();  // The API's TLS streams share the thread's error queue.
+  if (!(is_next_epoch ? *next_cipher_ : cipher_).decrypt_datagram(sequence, datagram)) {
     return std::nullopt;
   }
   if (is_next_epoch) {

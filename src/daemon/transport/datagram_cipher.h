@@ -2,12 +2,9 @@
 // format, and the reasons for the keys, the nonces and the replay window.
 #pragma once
 
-#include <openssl/evp.h>
-
 #include <array>
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -50,22 +47,22 @@ class ReplayWindow {
   std::uint64_t seen_mask_ = 1;  // Bit n stands for `highest_sequence_` - n. No datagram has the number 0.
 };
 
-// AES-128-GCM with the key of one epoch.
+// AES-128-GCM with the key of one epoch. It uses Nettle and keeps no expanded key, because OpenSSL's calls
+// and a context's cache misses cost more than a keepalive's encryption. See journal/cost-of-fixes.md.
 class EpochCipher {
  public:
   static constexpr std::size_t kHeaderBytes = 16;
   static constexpr std::size_t kTagBytes = 16;
 
-  EpochCipher(const DatagramSecrets& secrets, bool is_sealing);
+  explicit EpochCipher(const DatagramSecrets& secrets) : secrets_(secrets) {}
 
-  // Encrypts or decrypts `datagram` in place, between its header and its tag. Returns whether the tag is
-  // valid.
-  [[nodiscard]] bool transform_datagram(std::uint64_t sequence, std::span<unsigned char> datagram);
+  // These transform `datagram` in place, between its header and its tag.
+  void encrypt_datagram(std::uint64_t sequence, std::span<unsigned char> datagram) const;
+  // Returns whether the tag is valid.
+  [[nodiscard]] bool decrypt_datagram(std::uint64_t sequence, std::span<unsigned char> datagram) const;
 
  private:
-  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_;
-  decltype(DatagramSecrets::iv) iv_;
-  bool is_sealing_;
+  DatagramSecrets secrets_;
 };
 
 struct DatagramContent {

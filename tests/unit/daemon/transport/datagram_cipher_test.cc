@@ -1,8 +1,10 @@
 #include "daemon/transport/datagram_cipher.h"
 
 #include <gtest/gtest.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
+#include <memory>
 
 namespace pomona {
 namespace {
@@ -38,6 +40,28 @@ TEST_F(DatagramCipherTest, EqualPayloadsHaveDifferentCiphertextsAndNoPadding) {
   EXPECT_NE(first.substr(24, 9), second.substr(24, 9));
   EXPECT_EQ(first.find("keepalive"), std::string::npos);
   EXPECT_EQ(open_payload(first), "keepalive");
+}
+
+// Routers of 0.3.0 use OpenSSL.
+TEST_F(DatagramCipherTest, OpenSslOpensADatagramOfEachSize) {
+  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(EVP_CIPHER_CTX_new(),
+                                                                                EVP_CIPHER_CTX_free);
+  for (std::size_t sequence = 1; sequence < 256; ++sequence) {
+    const std::string payload(sequence - 1, 'x');
+    const std::string datagram = seal_payload(payload);
+    std::vector<unsigned char> bytes(datagram.begin(), datagram.end());
+    DatagramSecrets secrets = make_secrets(0);
+    secrets.iv.back() ^= static_cast<unsigned char>(sequence);
+    int size = 0;
+    ASSERT_EQ(
+        EVP_DecryptInit_ex(context.get(), EVP_aes_128_gcm(), nullptr, secrets.key.data(), secrets.iv.data()),
+        1);
+    EVP_DecryptUpdate(context.get(), nullptr, &size, bytes.data(), 16);
+    EVP_DecryptUpdate(context.get(), &bytes[16], &size, &bytes[16], static_cast<int>(bytes.size()) - 32);
+    EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_AEAD_SET_TAG, 16, &bytes[bytes.size() - 16]);
+    ASSERT_EQ(EVP_DecryptFinal_ex(context.get(), bytes.data(), &size), 1);
+    ASSERT_EQ(std::string(bytes.begin() + 24, bytes.end() - 16), payload);
+  }
 }
 
 TEST_F(DatagramCipherTest, RejectsEveryChangedBitAndTruncationWithoutMovingTheWindow) {
