@@ -9,3 +9,5 @@ One machine cannot answer them: its survivors inherit the cores of the lost rout
 
 **B. With `pomona-6000` at 19 routers a core, what saturates the neighbors of a lost machine, and do its loss and return still break a promise?**
 [0.3.0](growth.md#after-the-changes-for-a-lost-region) had 15% and 61,374 violations, and was not profiled. It takes 40 machines of 8 cores, and one for the driver.
+
+The liveness thread, the repairs around a lost region and the head-ends changed much after the first run of B, and no smaller network had shown its violations. So B is asked again before those changes are final.

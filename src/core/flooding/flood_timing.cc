@@ -9,7 +9,29 @@ namespace {
 
 constexpr int kQuietGapCount = 4;  // After this many gaps without a flush, the gap returns to its minimum.
 
+constexpr std::size_t kMinMassChangeRecordCount = 32;
+constexpr Duration kMassChangeCountingTime = std::chrono::milliseconds(500);
+constexpr Duration kMassChangeTime = std::chrono::milliseconds(1000);
+
 }  // namespace
+
+void MassChangeDetector::record_replacement(TimePoint now) {
+  if (is_active_) {
+    return;
+  }
+  if (now >= period_end_) {
+    period_end_ = now + kMassChangeCountingTime;
+    record_count_ = 0;
+  }
+  if (++record_count_ >= kMinMassChangeRecordCount) {
+    is_active_ = true;
+    period_end_ = now + kMassChangeTime;
+  }
+}
+
+void MassChangeDetector::run_timer(TimePoint now) {
+  is_active_ &= now < period_end_;
+}
 
 TimePoint TopologyThrottle::get_next_flush_time(bool is_restoring) const {
   return std::max(hold_ends_at_, last_flush_at_ + (is_restoring ? kMinTopologyGap : gap_));

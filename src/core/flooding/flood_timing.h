@@ -27,6 +27,23 @@ class TopologyThrottle {
   Duration gap_{};
 };
 
+// Recognizes a mass change, such as the loss or the return of a machine with many routers. Its records would
+// cost each router many frames on every link. See journal/mass-changes.md.
+class MassChangeDetector {
+ public:
+  // Another router's topology record has replaced an older one.
+  void record_replacement(TimePoint now);
+  // Ends a mass change whose time is over.
+  void run_timer(TimePoint now);
+  [[nodiscard]] bool is_active() const { return is_active_; }
+  [[nodiscard]] TimePoint get_next_deadline() const { return is_active_ ? period_end_ : kNever; }
+
+ private:
+  TimePoint period_end_ = TimePoint::min();  // Of the counting, and then of the mass change.
+  std::size_t record_count_ = 0;
+  bool is_active_ = false;
+};
+
 // How long a record that is not from the parent waits for the children. A frame to a child costs one on each
 // link below it, so the root waits for further records, and the others for the root's batch.
 constexpr Duration get_downward_hold_time(Duration round_interval, const FloodingTopology& topology) {

@@ -103,12 +103,15 @@ void Flooder::set_writable(LinkId link, bool is_writable) {
 
 void Flooder::run_timers(bool is_keepalive_tick) {
   const TimePoint now = context_.now.monotonic;
-  if (is_idle() && !is_keepalive_tick && now < tracker_.get_next_deadline()) {
+  if (is_idle() && !is_keepalive_tick && now < get_next_deadline()) {
     return;
   }
+  synchronizer_.get_mass_change().run_timer(now);
   synchronizer_.update_network_size();
   const Synchronizer::Activity activity = synchronizer_.take_activity();
-  if (tracker_.update_topology(activity.has_withdrawal) || activity.has_neighbor_change) {
+  if (tracker_.update_topology(activity.has_withdrawal,
+                               /*may_defer=*/!synchronizer_.get_mass_change().is_active()) ||
+      activity.has_neighbor_change) {
     for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
       update_role(neighbor);
     }
@@ -161,7 +164,8 @@ bool Flooder::fill_frame(LinkId link, wire::Frame& frame, std::ptrdiff_t max_byt
 }
 
 TimePoint Flooder::get_next_deadline() const {
-  TimePoint deadline = tracker_.get_next_deadline();
+  TimePoint deadline =
+      std::min(tracker_.get_next_deadline(), synchronizer_.get_mass_change().get_next_deadline());
   if (is_idle()) {
     return deadline;
   }
@@ -194,7 +198,7 @@ void Flooder::schedule_topology(bool has_records_from_parent) {
   const TimePoint now = context_.now.monotonic;
   bool starts_flush = false;
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
-    if (synchronizer_.is_network_large()) {
+    if (synchronizer_.is_topology_on_tree()) {
       schedule_topology_on_tree(neighbor, has_records_from_parent);
     }
     const bool is_due = get_topology_flush_time(neighbor) <= now;
@@ -271,7 +275,7 @@ void Flooder::update_role(FloodingNeighbor& neighbor) const {
 }
 
 bool Flooder::carries_topology(const FloodingNeighbor& neighbor) const {
-  return !synchronizer_.is_network_large() || neighbor.role != FloodingRole::kNone ||
+  return !synchronizer_.is_topology_on_tree() || neighbor.role != FloodingRole::kNone ||
          tracker_.is_update_deferred();
 }
 
@@ -294,7 +298,7 @@ TimePoint Flooder::get_topology_flush_time(const FloodingNeighbor& neighbor) con
   if (!neighbor.is_writable || !has_work(neighbor, RecordKind::kTopology)) {
     return kNever;
   }
-  if (synchronizer_.is_network_large()) {
+  if (synchronizer_.is_topology_on_tree()) {
     return neighbor.topology_flush_at;
   }
   const bool is_restoring = context_.now.monotonic < restoration_ends_at_;
@@ -315,13 +319,13 @@ bool Flooder::fill_records(FloodingNeighbor& neighbor, wire::Frame& frame, std::
   const bool is_bandwidth_first =
       neighbor.has_skipped_bandwidth && fill_bandwidth(neighbor, frame, remaining_bytes);
   // In a small network, topology records join any frame, whether or not they are due.
-  const bool is_large = synchronizer_.is_network_large();
+  const bool uses_tree = synchronizer_.is_topology_on_tree();
   SendQueue& topology_queue = neighbor.queues.topology;
   const bool has_topology = has_work(neighbor, RecordKind::kTopology) && remaining_bytes > 0 &&
-                            (!is_large || neighbor.is_flush_due.topology);
+                            (!uses_tree || neighbor.is_flush_due.topology);
   if (has_topology) {
     const bool is_on_tree =
-        is_large && (neighbor.role == FloodingRole::kParent || neighbor.role == FloodingRole::kChild);
+        uses_tree && (neighbor.role == FloodingRole::kParent || neighbor.role == FloodingRole::kChild);
     if (carries_topology(neighbor) &&
         topology_queue.get_pending_count() >
             (is_on_tree ? kMaxUnannouncedCountOnTree : SendQueue::kMaxUnannouncedCount)) {

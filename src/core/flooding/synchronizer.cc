@@ -108,9 +108,9 @@ void Synchronizer::flood_record(RecordKind kind, InstalledRecord record) {
   activity_.has_input = true;
   activity_.has_withdrawal |= record.is_withdrawal;
   const bool is_required =
-      is_network_large_ ? kind == RecordKind::kTopology &&
-                              database_.get_origins()[record.origin].router == database_.get_own_router()
-                        : record.is_withdrawal;
+      is_topology_on_tree() ? kind == RecordKind::kTopology &&
+                                  database_.get_origins()[record.origin].router == database_.get_own_router()
+                            : record.is_withdrawal;
   for (FloodingNeighbor& neighbor : neighbors_) {
     if (is_required) {
       neighbor.queues[kind].add_required(record.origin);
@@ -279,6 +279,9 @@ tl::expected<void, std::string> Synchronizer::handle_record(FloodingNeighbor& ne
       return tl::unexpected(installed.error());
     }
     context_.budget.charge(kInstallUnits[kind]);
+    if (kind == RecordKind::kTopology && known_version != RecordVersion{} && !is_network_large_) {
+      mass_change_.record_replacement(context_.now.monotonic);
+    }
     flood_record(kind, *installed);
     neighbor.queues[kind].remove_record(installed->origin);
     neighbor.has_sent_new_records[kind] = true;

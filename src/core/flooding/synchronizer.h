@@ -6,6 +6,7 @@
 // acknowledged. An aged record of an unreachable router is sent only to a neighbor that has an older one.
 #pragma once
 
+#include "core/flooding/flood_timing.h"
 #include "core/flooding/neighbor.h"
 #include "core/model/context.h"
 
@@ -25,6 +26,10 @@ class Synchronizer {
 
   // In a large network, only a router's own topology record must cross all its links.
   [[nodiscard]] bool is_network_large() const { return is_network_large_; }
+  // So it is in any network during a mass change.
+  [[nodiscard]] bool is_topology_on_tree() const { return is_network_large_ || mass_change_.is_active(); }
+  [[nodiscard]] MassChangeDetector& get_mass_change() { return mass_change_; }
+  [[nodiscard]] const MassChangeDetector& get_mass_change() const { return mass_change_; }
   // Must follow the installation of records, and the offers of neighbors.
   void update_network_size();
 
@@ -96,6 +101,7 @@ class Synchronizer {
   // on.
   std::uint32_t offered_router_count_ = 0;
   bool is_network_large_ = false;
+  MassChangeDetector mass_change_;
   std::vector<FloodingNeighbor> neighbors_;
   std::vector<LinkId> links_;      // Those of `neighbors_`, so that a lookup reads one cache line.
   std::size_t backlog_count_ = 0;  // Of batches, over all neighbors.

@@ -18,11 +18,15 @@ void TopologyTracker::reconfigure(const RouterSettings& settings) {
   peer_links_.clear();
 }
 
-bool TopologyTracker::update_topology(bool has_withdrawal) {
+bool TopologyTracker::update_topology(bool has_withdrawal, bool may_defer) {
   if (has_withdrawal && policy_ == FloodingPolicy::kBiconnected) {
     forest_schedule_.handle_withdrawal(context_, timers_);
   }
-  update_tree(has_withdrawal);
+  if (may_defer) {
+    update_tree(has_withdrawal);
+  } else {
+    context_.budget.charge(database_.get_tree().advance_update(std::numeric_limits<WorkUnits>::max()));
+  }
   const SpanningTree& tree = database_.get_tree();
   if (!tree.is_current()) {
     return false;

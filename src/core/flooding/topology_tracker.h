@@ -16,7 +16,7 @@ class TopologyTracker {
   void reconfigure(const RouterSettings& settings);
 
   // Returns whether the topology may have changed.
-  bool update_topology(bool has_withdrawal);
+  bool update_topology(bool has_withdrawal, bool may_defer);
   // The last complete one.
   [[nodiscard]] const FloodingTopology& get_topology() const { return topology_; }
   // While it is, other routers may have other trees, and the own one may have a link that is down.

@@ -63,6 +63,33 @@ TEST(FloodingCostTest, TreeCarriesBurstInOneRoundAndCutInFewFrames) {
   EXPECT_EQ(network.sum_counter("resynchronizations"), 0);
 }
 
+TEST(FloodingCostTest, MassChangeCrossesTheTreeAndThenAllLinksCarryRecordsAgain) {
+  constexpr int kRouterCount = 300;
+  TestNetwork network(TestTopology::make_mesh(kColumnCount, kRouterCount / kColumnCount));
+  network.run_for(4s);
+  ASSERT_TRUE(network.is_converged());
+  const auto measure_copy_ratio = [&](Duration timeout, const std::function<void(LinkId)>& change_link) {
+    const std::uint64_t old_record_count = network.sum_counter("records_originated");
+    const Cost cost = measure_cost(network, [&] {
+      for (int link = 0; link < 4 * kRouterCount; link += 12) {
+        change_link(get_test_link(link));
+        network.run_for(1ms);
+      }
+      EXPECT_TRUE(network.run_until_converged(timeout));
+    });
+    return static_cast<double>(cost.copy_count) / kRouterCount /
+           static_cast<double>(network.sum_counter("records_originated") - old_record_count);
+  };
+  EXPECT_LT(measure_copy_ratio(200ms, [&](LinkId link) { network.cut_link(link); }), 2.0);
+  EXPECT_LT(measure_copy_ratio(500ms, [&](LinkId link) { network.repair_link(link); }), 2.0);
+
+  const std::uint64_t old_count = network.sum_counter("topology_copies");
+  network.cut_link(get_test_link(1));
+  network.run_for(200ms);
+  EXPECT_GT(network.sum_counter("topology_copies") - old_count, 4 * kRouterCount);
+  EXPECT_EQ(network.sum_counter("resynchronizations"), 0);
+}
+
 // 200 routers that count as a large network.
 class LargeFloodingCostTest : public testing::Test {
  protected:
