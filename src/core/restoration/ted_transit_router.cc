@@ -7,6 +7,9 @@ namespace {
 
 // One detour may lengthen the whole path by this much. Beyond it, the head-end likely knows a better one.
 constexpr std::uint64_t kMaxStretchPercent = 40;
+// From this far, a refusal and its retry take so long that only a few setups of a race would win in time. So
+// any detour is allowed.
+constexpr Duration kMinDistantHeadEndDelay = std::chrono::milliseconds(100);
 // A bottleneck may receive thousands of blocked setups at once. Beyond this much work in one slice, about
 // 2 ms, they return to their head-ends, which share the searches.
 constexpr WorkUnits kMaxBudgetMultiple = 8;
@@ -66,6 +69,8 @@ bool TedTransitRouter::route_detour(PathMessage& path) {
   const auto failed_edges = ted_.get_failed_edges();
   absl::InlinedVector<EdgeIndex, 32> excluded_edges(failed_edges.begin(), failed_edges.end());
   excluded_edges.push_back(edges[path.hop_index]);
+  const std::uint64_t max_metric =
+      ted_.measure_path(edges).metric * (100 + kMaxStretchPercent) / 100 - passed.metric;
   const PathQuery query{
       .source = ted_.get_own_node(),
       .destination = graph.find_node(path.tail_end),
@@ -74,7 +79,7 @@ bool TedTransitRouter::route_detour(PathMessage& path) {
       .constraints = path.constraints ? &*constraints : nullptr,
       .excluded_edges = excluded_edges,
       .excluded_nodes = passed_nodes,
-      .max_metric = ted_.measure_path(edges).metric * (100 + kMaxStretchPercent) / 100 - passed.metric,
+      .max_metric = passed.delay < kMinDistantHeadEndDelay ? std::optional(max_metric) : std::nullopt,
       .spread_seed = to_integer(path.lsp.tunnel) + path.lsp.lsp_id,
       .honors_avoided = true};
   const std::optional<Path> detour = ted_.get_finder().find_path(ted_.get_bandwidth(), query);

@@ -171,12 +171,6 @@ struct SetupRound {
   bool ignores_pending = false;           // Those replies may already count the head-end's unanswered Paths.
 };
 
-// The owner of `edge` has reported that a request does not fit there, even by preemption.
-struct Shortage {
-  EdgeIndex edge = kNoEdge;
-  Mbps available_mbps = 0;
-};
-
 struct Setup : SetupGoal {
   Tunnel* tunnel = nullptr;
   TimePoint started;
@@ -194,10 +188,6 @@ struct Setup : SetupGoal {
   bool has_timed_out = false;
   std::vector<EdgeIndex> full_edges;         // All that have ever refused an attempt for their bandwidth.
   std::vector<EdgeIndex> unconfirmed_edges;  // Those of the latest ledger queries.
-  std::vector<Shortage> shortages;           // Of a request, since it started.
-  // Half of the request's timeout has passed. Other setups may keep contradicting each report before the next
-  // arrives, so from then on `shortages` are final, and every report since its start counts.
-  bool is_concluding = false;
   std::uint32_t refusal_confirmation_count = 0;
   std::string refusal_message;  // About the latest refusal, if the bandwidth of the link does not explain it.
   TimePoint explain_at = kNever;  // When to compute the reason for which the tunnel stays down.

@@ -1,7 +1,6 @@
 #include "core/tunnels/setup_engine.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/paths/failure_explanation.h"
 
@@ -32,18 +31,6 @@ bool has_expired(const Setup& setup, TimePoint now) {
   return expiry != MoveExpiry::kNoExpiry && now > setup.deadline &&
          ((expiry == MoveExpiry::kAfterTimeout && setup.has_timed_out) ||
           setup.round.failure_count > kMaxImmediateRetries);
-}
-
-std::vector<BlockingLink> describe_shortages(const Graph& graph, const Setup& setup) {
-  std::vector<Shortage> shortages = setup.shortages;
-  std::ranges::stable_sort(shortages, std::greater(), &Shortage::available_mbps);
-  std::vector<BlockingLink> links;
-  for (const auto& [edge, available_mbps] : shortages | std::views::take(kMaxBlockingLinks)) {
-    links.push_back({std::string(graph.get_link_name(edge)),
-                     std::string(graph.get_router_name(graph.get_edge(edge).from)),
-                     ReasonCode::kInsufficientBandwidth, setup.demand->spec.bandwidth_mbps, available_mbps});
-  }
-  return links;
 }
 
 // Whether `tunnel` has an active LSP that a client's change or a signaled move may replace.
@@ -170,9 +157,6 @@ std::optional<SetupResult> SetupEngine::run_search_step(Setup& setup, SearchCurs
   if (cursor.stage <= SearchStage::kUnreserved) {
     setup.improvement_count = queue_.get_improvement_count();
     setup.has_truncated_search = false;
-    if (setup.is_request()) {
-      record_shortages(setup);
-    }
     if (has_expired(setup, get_now())) {
       return handle_search_failure(setup);
     }
@@ -199,38 +183,6 @@ std::optional<SetupResult> SetupEngine::run_search_step(Setup& setup, SearchCurs
     return handle_search_failure(setup);
   }
   return std::nullopt;
-}
-
-void SetupEngine::record_shortages(Setup& setup) {
-  const TunnelSpec& spec = setup.demand->spec;
-  setup.is_concluding =
-      get_now() >= std::max(setup.deadline, setup.arrival_time + settings_.timers.request_timeout / 2);
-  if (setup.unconfirmed_edges.empty()) {
-    return;
-  }
-  // The request may get the bandwidth of its own tunnel, and that of a partner which moves.
-  std::vector<Tunnel*> holders = table_.find_partners(setup.tunnel->id, setup.demand->diverse_from);
-  holders.push_back(setup.tunnel);
-  absl::flat_hash_map<EdgeIndex, Mbps> held_mbps;
-  for (const Tunnel* holder : holders) {
-    holder->for_each_lsp([&](const Lsp& lsp, LspRole /*role*/) {
-      std::ranges::for_each(lsp.edges,
-                            [&](EdgeIndex edge) { held_mbps[edge] += lsp.demand->spec.bandwidth_mbps; });
-    });
-  }
-  for (const EdgeIndex edge : setup.unconfirmed_edges) {
-    const LedgerReport* report =
-        edge == kPolledEdges
-            ? nullptr
-            : ted_.get_ledger_queries().find_report(edge, std::max(setup.started, setup.last_attempt));
-    if (report == nullptr || std::ranges::count(setup.shortages, edge, &Shortage::edge) > 0) {
-      continue;
-    }
-    if (const Mbps available_mbps = report->unreserved_mbps[spec.priority] + held_mbps[edge];
-        available_mbps < spec.bandwidth_mbps) {
-      setup.shortages.push_back({edge, available_mbps});
-    }
-  }
 }
 
 // A request waits for bandwidth records only if ledger queries cannot replace them, or if links are
@@ -411,9 +363,6 @@ std::optional<SetupResult> SetupEngine::handle_explanation(Setup& setup, Reason 
   if (reason.code == ReasonCode::kInsufficientBandwidth && reason.blocking_links.empty() &&
       !setup.refusal_message.empty()) {
     reason.message = setup.refusal_message;
-  } else if (reason.code == ReasonCode::kInsufficientBandwidth && reason.blocking_links.empty() &&
-             setup.is_concluding) {
-    reason.blocking_links = describe_shortages(ted_.get_graph(), setup);
   }
   if (!setup.is_restoration()) {
     return finish_setup(setup, std::move(reason));
@@ -476,9 +425,6 @@ bool SetupEngine::begin_confirmation(Setup& setup) const {
     setup.round.confirmation_end =
         start +
         std::max(kConfirmationTimeout, 2 * diameter_.get_delay() + kQuerySharingTime + kMaxWakeupDelay);
-  }
-  if (setup.is_concluding && setup.displacements.empty()) {
-    start = setup.started;
   }
   return get_now() < setup.round.confirmation_end;
 }

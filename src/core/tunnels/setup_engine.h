@@ -60,7 +60,6 @@ class SetupEngine : HeadEndPart {
   SetupResult finish_setup(Setup& setup, std::optional<Reason> reason = {});
   [[nodiscard]] std::optional<SetupResult> check_reserved_lsp(Setup& setup);
   [[nodiscard]] std::optional<SetupResult> run_search_step(Setup& setup, SearchCursor cursor);
-  void record_shortages(Setup& setup);
   // For a request that has no path at `level`.
   void update_request_waits(Setup& setup, AdmissionLevel level);
   void handle_selected_path(Setup& setup, SelectedPath path);

@@ -55,10 +55,6 @@ TunnelQuery::TunnelQuery(const HeadEndPart& part, const Setup& setup, std::span<
   const Graph& graph = ted_.get_graph();
   add_diversity(ignored);
   exclude_edges(setup.round.refusing_edges);
-  if (setup.is_concluding) {
-    std::ranges::for_each(setup.shortages,
-                          [this](const Shortage& shortage) { exclude_edges({&shortage.edge, 1}); });
-  }
   allows_drained = setup.allows_drained();
   ignores_pending = setup.round.ignores_pending;
   // Only a move for a constraint displaces a partner, and the rest does not apply to that move.

@@ -151,7 +151,19 @@ TEST_P(StaleDatabase, PreviewMovesThePartnerOntoFreedBandwidth) {
 
 INSTANTIATE_TEST_SUITE_P(Phases, StaleDatabase, testing::Values(0ms, 250ms, 500ms, 750ms));
 
-using TimeoutOfARefusal = Scenario;
+class TimeoutOfARefusal : public Scenario {
+ protected:
+  void drop_datagrams_of(const std::string& sender) {
+    get_network().set_output_hook([sender](const std::string& router, Output& output) {
+      for (LinkFrame& link_frame : output.link_frames) {
+        if (wire::Frame frame; router == sender && frame.ParseFromString(link_frame.bytes)) {
+          frame.clear_datagrams();
+          link_frame.bytes = frame.SerializeAsString();
+        }
+      }
+    });
+  }
+};
 
 TEST_F(TimeoutOfARefusal, NamesTheOwnerThatDoesNotReply) {
   start_network({{"az"}, {.name = "ab", .capacity_mbps = 2000}, {"bz"}, {.name = "xa", .delay = 150ms}},
@@ -160,14 +172,7 @@ TEST_F(TimeoutOfARefusal, NamesTheOwnerThatDoesNotReply) {
   add_tunnel("b/full", {.tail_end = "z", .bandwidth_mbps = 1000});
   wait_for_convergence();
   // Any reply of b since the request's arrival would confirm the refusal.
-  get_network().set_output_hook([](const std::string& router, Output& output) {
-    for (LinkFrame& link_frame : output.link_frames) {
-      if (wire::Frame frame; router == "b" && frame.ParseFromString(link_frame.bytes)) {
-        frame.clear_datagrams();
-        link_frame.bytes = frame.SerializeAsString();
-      }
-    }
-  });
+  drop_datagrams_of("b");
   const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
   run_for(400ms);
   // Its claim leaves the room on "az" undecided.
@@ -177,6 +182,23 @@ TEST_F(TimeoutOfARefusal, NamesTheOwnerThatDoesNotReply) {
 
   EXPECT_THAT(wait_for_reply(reply).error().message, testing::HasSubstr("the owner of link bz"));
   apply_action(ResumeRouterAction{"b"});
+}
+
+// The refusal waits for c until 4 s. Meanwhile the shortage that b has confirmed ends.
+TEST_F(TimeoutOfARefusal, DoesNotMakeAnEndedShortageFinal) {
+  start_network({{"ab"}, {"bz"}, {"ac"}, {"cz"}});
+  const TunnelSpec full{.tail_end = "z", .bandwidth_mbps = 1000, .constraints = {.max_hops = 1}};
+  add_tunnel("b/full", full);
+  add_tunnel("c/full", full);
+  wait_for_convergence();
+  drop_datagrams_of("c");
+  const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  run_for(3s);
+  ASSERT_EQ(get_outcome(delete_tunnel("b/full")), "ok");
+  run_for(1s);
+  drop_datagrams_of("");
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
 }
 
 // With explicit hops, a request asks the owners after 2 s.
@@ -513,6 +535,27 @@ TEST_F(LongLinks, ConcurrentRequestsSpreadOverParallelLinksInTime) {
       EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
     }
     get_network().check_release_of_all_tunnels();
+  }
+}
+
+TEST_F(LongLinks, ConcurrentRequestsSpreadOverParallelLinksOfVeryDifferentMetrics) {
+  const std::string_view head_ends = "abcdefgh";
+  std::vector<ScenarioLink> links{{.name = "mn", .capacity_mbps = 10'000, .delay = 150ms},
+                                  {.name = "no", .capacity_mbps = 10'000, .delay = 150ms}};
+  for (const char head_end : head_ends) {
+    links.push_back({.name = {head_end, 'm'}, .delay = 150ms});
+    links.push_back({.name = {'o', 'z', head_end}, .metric = 500U << static_cast<unsigned>(head_end - 'a')});
+  }
+  start_network(links);
+  wait_for_convergence();
+
+  std::vector<PendingReply> replies;
+  for (const char head_end : head_ends) {
+    replies.push_back(submit_put(head_end + std::string("/t"), {.tail_end = "z", .bandwidth_mbps = 600}));
+  }
+
+  for (const PendingReply& reply : replies) {
+    EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
   }
 }
 
