@@ -187,8 +187,11 @@ auto run_guarded(std::string_view verb, const fs::path& database_path, Operation
 
 }  // namespace
 
+// Each commit calls it, and resolving takes a system call for each directory.
 fs::path get_wal_path(const fs::path& database_path) {
-  return resolve_database_path(database_path) += "-wal";
+  std::error_code error;
+  fs::path path = fs::is_symlink(database_path, error) ? resolve_database_path(database_path) : database_path;
+  return path += "-wal";
 }
 
 class Store::Implementation {

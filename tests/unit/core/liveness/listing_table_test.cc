@@ -48,7 +48,8 @@ TEST(ListingTableTest, EntryReadsNoEvidenceOfARemovedSource) {
   ReceivedEvidence evidence;
   ListingTable table;
   table.set_entry({{.label = 20, .source = {kSource, 30, 1}}, &evidence.get_or_add_word(30, 1)});
-  ListingEntry& entry = table.get_groups().front().entries.front();
+  const std::span<ListingGroup> groups = table.get_groups();
+  ListingEntry& entry = groups.front().entries.front();
   evidence.record_evidence(30, 1, TimePoint(2s), /*may_replace_tag=*/true);
   entry.update_evidence();
   EXPECT_EQ(entry.confirmed_at, TimePoint(2s));
