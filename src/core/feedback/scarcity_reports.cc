@@ -38,6 +38,10 @@ ScarcityReports::ScarcityReports(Context& context, const RouterSettings& setting
 void ScarcityReports::handle_link_changed(const LinkLedger& link) {
   const auto entry = own_reports_.find(link.get_id());
   if (entry == own_reports_.end() || entry->second.time + ted_.get_scarcity_lifetime() <= get_now()) {
+    if (link.get_free_mbps() < link.get_reservable_mbps() / kScarceFraction &&
+        ted_.get_diagnosis().is_region_loss) {
+      handle_refusal(link);
+    }
     return;
   }
   OwnReport& latest = entry->second;

@@ -18,9 +18,10 @@ class ScarcityReports {
  public:
   ScarcityReports(Context& context, const RouterSettings& settings, TeDatabase& ted);
 
-  // Only a refusal starts the reports of a link: the links that a plan fills need none.
+  // A refusal starts the reports of a link. The links that a plan fills need none.
   void handle_refusal(const LinkLedger& link);
-  // Corrects a report of an own link that other routers still remember.
+  // Corrects a report of an own link that other routers still remember. No plan covers the loss of a region,
+  // so a link that becomes scarce then counts as having refused a setup.
   void handle_link_changed(const LinkLedger& link);
   // `reports` have arrived on `link` at `arrival_time`. Returns whether one showed more free bandwidth than
   // this router had assumed.

@@ -85,6 +85,20 @@ TEST_F(ScarcityReportsTest, LinkThatFillsWithoutARefusalIsNotReported) {
   EXPECT_THAT(take_reported_free_mbps(), IsEmpty());
 }
 
+TEST_F(ScarcityReportsTest, LinkThatFillsAfterTheLossOfARegionIsReported) {
+  for (std::size_t index = 0; index < kMinRegionCauseCount; ++index) {
+    const std::string survivor = "survivor" + std::to_string(index);
+    const std::string lost = "lost" + std::to_string(index);
+    graph.set_router(survivor, std::array{AdvertisedLink{{.name = lost, .neighbor = lost, .delay = 1ms}, 1}});
+    graph.set_router(lost, std::array{AdvertisedLink{{.name = lost, .neighbor = survivor, .delay = 1ms}, 1}});
+    ted.record_failure(graph.find_edge(graph.find_node(make_router_id(survivor)), make_link_id(lost)));
+  }
+
+  fill_link();
+
+  EXPECT_THAT(take_reported_free_mbps(), ElementsAre(10));
+}
+
 TEST_F(ScarcityReportsTest, RefusalsAreReportedOnceAndSoIsTheRecovery) {
   fill_link();
   reports.handle_refusal(ledger.get_link(link));
