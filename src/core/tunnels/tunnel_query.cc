@@ -5,6 +5,14 @@
 #include "core/paths/edge_filter.h"
 
 namespace pomona {
+namespace {
+
+// For this long after contention, a cleanup leaves this fraction of a typical link of its path free. The
+// database is rarely right about less, and tunnels that are down need it. See journal/machine-loss.md.
+constexpr Duration kScarceCleanupTime = std::chrono::seconds(3);
+constexpr Mbps kCleanupSpareFraction = 16;
+
+}  // namespace
 
 std::vector<Credit> make_joint_credits(std::span<const Tunnel* const> holders, Priority priority) {
   std::vector<Credit> credits;
@@ -87,6 +95,22 @@ TunnelQuery::TunnelQuery(const HeadEndPart& part, const Setup& setup, std::span<
   leaves_congested_links = setup.kind == SetupKind::kCongestionMove;
   if (setup.kind == SetupKind::kReoptimization && standby == nullptr) {
     require_shorter_path(std::max(tunnel_.reoptimization_gain_percent, kMinGainPercent));
+    if (tunnel_.reoptimization_gain_percent > kMinGainPercent &&
+        get_now() - kScarceCleanupTime < ted_.get_contention_end_time()) {
+      require_spare_bandwidth(own_edges);
+    }
+  }
+}
+
+void TunnelQuery::require_spare_bandwidth(const EdgeList& own_edges) {
+  Mbps reservable_mbps = 0;
+  for (const EdgeIndex edge : own_edges) {
+    reservable_mbps += ted_.get_graph().get_details(edge).reservable_mbps;
+  }
+  const Mbps spare_mbps = reservable_mbps / std::ssize(own_edges) / kCleanupSpareFraction;
+  bandwidth_mbps += spare_mbps;
+  for (Credit& credit : credits_) {
+    credit.bandwidth_mbps += spare_mbps;
   }
 }
 

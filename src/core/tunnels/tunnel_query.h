@@ -49,6 +49,9 @@ class TunnelQuery : HeadEndPart, public PathQuery {
   void add_diversity_of_lsp(const Lsp& lsp, std::span<const TunnelId> ignored);
 
  private:
+  // On the edges without a credit.
+  void require_spare_bandwidth(const EdgeList& own_edges);
+
   const Tunnel& tunnel_;
   const Demand& demand_;
   absl::InlinedVector<Credit, 16> credits_;
