@@ -107,8 +107,12 @@ void PathFinder::record_failed_search(const BandwidthView& view, const PathQuery
   if (expansion_count >= kMinRecordedExpansionCount && view.get_graph().get_node(query.source).id == home_ &&
       query.constraints == nullptr && query.diverse_links.empty() && query.excluded_nodes.empty() &&
       !query.max_metric) {
-    record_other_search(kNodeVisitUnits * cuts_->record_cut(view, query));
+    record_blocking_cut(view, query);
   }
+}
+
+void PathFinder::record_blocking_cut(const BandwidthView& view, const PathQuery& query) {
+  record_other_search(kNodeVisitUnits * cuts_->record_cut(view, query));
 }
 
 std::uint64_t PathFinder::get_least_metric(NodeIndex node) {

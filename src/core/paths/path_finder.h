@@ -50,6 +50,8 @@ class PathFinder {
   // else returns nullptr. The result is valid until the next search.
   [[nodiscard]] const std::vector<EdgeIndex>* find_blocking_cut(const BandwidthView& view,
                                                                 const PathQuery& query);
+  // Records the cut that blocks `query`, which is known to have no path.
+  void record_blocking_cut(const BandwidthView& view, const PathQuery& query);
 
   // Returns a lower bound on the metric of every path from the home router to `node`, which may be kNoNode.
   [[nodiscard]] std::uint64_t get_least_metric(NodeIndex node);

@@ -16,6 +16,13 @@ constexpr std::size_t kMaxWakeCountPerStep = 1024;
 // Blocked restorations that wake up precede requests and moves, but most of them fail again. After this many
 // steps they are served round-robin, and leave every other step to the other setups.
 constexpr std::size_t kMaxOrderedRetrySteps = 256;
+// While setups compete for links, only this fraction of a head-end's restorations awaits answers. So the most
+// important ones of all head-ends go first, and the others search with their feedback. See
+// journal/machine-loss.md.
+constexpr std::size_t kRestorationWindowFraction = 4;
+constexpr std::size_t kMinRestorationWindow = 2;
+// A Path that takes longer has a long route, or waits for victims.
+constexpr Duration kMaxTimeInWindow = std::chrono::milliseconds(100);
 // Waking blocked setups searches the whole graph, so it is rarer in a large network.
 constexpr Duration kMinWakeInterval = std::chrono::milliseconds(20);
 constexpr Duration kWakeIntervalPerRouter = std::chrono::microseconds(33);
@@ -27,6 +34,25 @@ constexpr Duration::rep kSeriesDurationPerBackoff = 4;
 constexpr Duration kMinSeriesGap = std::chrono::milliseconds(250);
 // Without an improvement, a wake round only keeps the reasons of down tunnels current.
 constexpr Duration kReasonReviewInterval = std::chrono::seconds(1);
+
+// A failure that has cost `filter` a search of the whole graph leaves a cut, which answers the next rounds.
+bool may_fit(TeDatabase& ted, FitFilter& filter, NodeIndex tail_end, const TunnelSpec& spec) {
+  const PathQuery query{.source = ted.get_own_node(),
+                        .destination = tail_end,
+                        .bandwidth_mbps = spec.bandwidth_mbps,
+                        .priority = spec.priority,
+                        .level = AdmissionLevel::kPreempt,
+                        .allows_drained = true};
+  if (ted.get_finder().find_blocking_cut(ted.get_bandwidth(), query) != nullptr) {
+    return false;
+  }
+  const std::size_t visit_count = filter.get_visit_count();
+  const bool fits = filter.may_fit(tail_end, spec.bandwidth_mbps, spec.priority);
+  if (!fits && filter.get_visit_count() >= visit_count + ted.get_graph().get_nodes().size()) {
+    ted.get_finder().record_blocking_cut(ted.get_bandwidth(), query);
+  }
+  return fits;
+}
 
 }  // namespace
 
@@ -87,14 +113,16 @@ Setup& SetupQueue::get_setup(const Key& key) const {
 void SetupQueue::unschedule_setup(const Setup& setup) {
   const Key key = make_key(setup);
   if (setup.is_in<Queued>()) {
-    queued_.erase(key);
-    retries_.erase(key);
+    const std::size_t count = queued_.erase(key) + retries_.erase(key);
+    queued_restoration_count_ -= setup.is_restoration() ? count : 0;
   } else if (setup.is_in<Blocked>()) {
     blocked_.erase(key);
   } else if (setup.is_in<AwaitingLedgerReports>()) {
     awaiting_reports_.erase(key);
   } else if (setup.is_in<setup_state::Signaling>() && setup.is_move()) {
     --unanswered_move_count_;
+  } else if (setup.is_in<setup_state::Signaling>() && setup.is_restoration()) {
+    window_.erase({setup.last_attempt + kMaxTimeInWindow, key.tunnel});
   }
   timers_.erase({setup.timer, key});
 }
@@ -114,12 +142,15 @@ void SetupQueue::set_state(Setup& setup, setup_state::Variant state, TimePoint t
   const Key key = make_key(setup);
   if (queued != nullptr) {
     (setup.is_restoration() && setup.was_blocked ? retries_ : queued_).insert(key);
+    queued_restoration_count_ += setup.is_restoration() ? 1 : 0;
   } else if (setup.is_in<Blocked>()) {
     blocked_.insert(key);
   } else if (setup.is_in<AwaitingLedgerReports>()) {
     awaiting_reports_.insert(key);
   } else if (is_signaling && setup.is_move()) {
     ++unanswered_move_count_;
+  } else if (is_signaling && setup.is_restoration()) {
+    window_.emplace(setup.last_attempt + kMaxTimeInWindow, key.tunnel);
   }
   if (timer != kNever) {
     timers_.emplace(timer, key);
@@ -129,6 +160,9 @@ void SetupQueue::set_state(Setup& setup, setup_state::Variant state, TimePoint t
 bool SetupQueue::has_due_step() {
   if (ted_.take_feedback_expiry()) {
     handle_bandwidth_improved();
+  }
+  while (!window_.empty() && window_.begin()->first <= get_now()) {
+    window_.erase(window_.begin());
   }
   if (!needs_wake_round()) {
     pending_changes_ = {};
@@ -184,35 +218,54 @@ Mbps SetupQueue::find_needed_mbps() const {
   return needed_mbps;
 }
 
-bool SetupQueue::can_serve_queued() const {
-  return !queued_.empty() && (queued_.begin()->work_class != WorkClass::kMove ||
-                              unanswered_move_count_ < context_.overload.get_move_window());
+// A known route takes bandwidth that a plan has counted, or that the tunnel has held before.
+bool SetupQueue::is_outside_window(const Key& key) const {
+  return key.work_class == WorkClass::kRestoration && key.needs_search && ted_.has_contention() &&
+         window_.size() >= std::max(kMinRestorationWindow, (window_.size() + queued_restoration_count_) /
+                                                               kRestorationWindowFraction);
+}
+
+std::optional<SetupQueue::Key> SetupQueue::find_next_queued() const {
+  auto key = queued_.begin();
+  if (key != queued_.end() && is_outside_window(*key)) {
+    key = queued_.lower_bound({.work_class = WorkClass::kRequest, .negated_bandwidth_mbps = INT64_MIN});
+  }
+  return key == queued_.end() || (key->work_class == WorkClass::kMove &&
+                                  unanswered_move_count_ >= context_.overload.get_move_window())
+             ? std::nullopt
+             : std::optional(*key);
+}
+
+std::optional<SetupQueue::Key> SetupQueue::find_next_retry() const {
+  auto key = retry_step_count_ > kMaxOrderedRetrySteps && next_retry_key_
+                 ? retries_.lower_bound(*next_retry_key_)
+                 : retries_.end();
+  key = key == retries_.end() || is_outside_window(*key) ? retries_.begin() : key;
+  return key == retries_.end() || is_outside_window(*key) ? std::nullopt : std::optional(*key);
 }
 
 SetupQueue::Key SetupQueue::select_next_setup() const {
-  if (retries_.empty()) {
-    return *queued_.begin();
+  const std::optional<Key> queued = find_next_queued();
+  const std::optional<Key> retry = find_next_retry();
+  if (!queued || !retry) {
+    return queued ? *queued : *retry;
   }
-  const bool uses_round_robin = retry_step_count_ > kMaxOrderedRetrySteps;
-  const auto next =
-      uses_round_robin && next_retry_key_ ? retries_.lower_bound(*next_retry_key_) : retries_.end();
-  const Key retry_key = *(next == retries_.end() ? retries_.begin() : next);
-  if (!can_serve_queued()) {
-    return retry_key;
-  }
-  return uses_round_robin && retry_step_count_ % 2 == 0 ? *queued_.begin()
-                                                        : std::min(*queued_.begin(), retry_key);
+  return retry_step_count_ > kMaxOrderedRetrySteps && retry_step_count_ % 2 == 0 ? *queued
+                                                                                 : std::min(*queued, *retry);
 }
 
 // A lone link failure may be the first sign of a cut conduit. A search waits a moment for the others, because
 // a path through the same conduit costs a round trip.
 TimePoint SetupQueue::get_search_time() const {
-  if (!can_serve_queued() && retries_.empty()) {
-    return kNever;
+  const TimePoint window_time =
+      queued_restoration_count_ > 0 && !window_.empty() ? window_.begin()->first : kNever;
+  const std::optional<Key> retry = find_next_retry();
+  const std::optional<Key> key = retry ? retry : find_next_queued();
+  if (!key) {
+    return window_time;
   }
-  const WorkClass work_class = retries_.empty() ? queued_.begin()->work_class : WorkClass::kRestoration;
-  return std::max(
-      {get_now(), ted_.get_diagnosis().evidence_deadline, context_.overload.get_start_time(work_class)});
+  return std::max({get_now(), ted_.get_diagnosis().evidence_deadline,
+                   std::min(window_time, context_.overload.get_start_time(key->work_class))});
 }
 
 // Checks at most kMaxWakeCountPerStep setups. The others are checked when their query timers expire.
@@ -289,7 +342,7 @@ void SetupQueue::wake_blocked_setups() {
     if (may_gain && ted_.get_finder().is_reachable(tail_end) &&
         (changes.has_topology_change || setup.tunnel->active ||
          table_.has_partner(key.tunnel, *setup.demand) ||
-         filter.may_fit(tail_end, setup.demand->spec.bandwidth_mbps, key.priority))) {
+         may_fit(ted_, filter, tail_end, setup.demand->spec))) {
       wake_setup(setup);
     } else if (setup.is_restoration() && setup.timer == kNever) {
       review_down_reason(setup, changes.has_lost_links || changes.has_topology_change);

@@ -91,7 +91,11 @@ class SetupQueue : HeadEndPart {
   static Key make_key(const Setup& setup);
   [[nodiscard]] Setup& get_setup(const Key& key) const;
   void unschedule_setup(const Setup& setup);
-  [[nodiscard]] bool can_serve_queued() const;
+  // Whether `key` is a restoration that waits for the answers to earlier ones.
+  [[nodiscard]] bool is_outside_window(const Key& key) const;
+  // These two return the first setup of `queued_` and of `retries_` that may be served, if any.
+  [[nodiscard]] std::optional<Key> find_next_queued() const;
+  [[nodiscard]] std::optional<Key> find_next_retry() const;
   [[nodiscard]] Key select_next_setup() const;
   [[nodiscard]] bool has_new_replies() const {
     return !awaiting_reports_.empty() && ledger_reply_count_ != ted_.get_ledger_reply_count();
@@ -114,7 +118,10 @@ class SetupQueue : HeadEndPart {
   absl::btree_multiset<TimePoint>
       unblocked_requests_;                  // The start times of the requests that were never blocked.
   std::int64_t unanswered_move_count_ = 0;  // In the state Signaling.
-  std::size_t retry_step_count_ = 0;        // Of all search steps since `retries_` was last empty.
+  // The restorations in that state, by the time at which each leaves the window without an answer.
+  absl::btree_set<std::pair<TimePoint, TunnelId>> window_;
+  std::size_t queued_restoration_count_ = 0;
+  std::size_t retry_step_count_ = 0;  // Of all search steps since `retries_` was last empty.
   std::optional<Key> next_retry_key_;
   std::uint64_t improvement_count_ = 0;
   std::uint64_t topology_change_count_ = 0;

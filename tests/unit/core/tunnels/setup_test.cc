@@ -62,6 +62,24 @@ class SetupTest : public HeadEndFixture {
     bandwidth.unreserved_mbps.fill(free_mbps);
     graph.set_bandwidth(get_edges().back(), bandwidth);
   }
+
+  // The reports concern a link direction that no tunnel uses.
+  void start_contention() {
+    while (!ted.has_contention()) {
+      ted.record_scarcity(make_router_id("c"), make_link_id("bc"), 0, context.now.monotonic);
+    }
+  }
+
+  [[nodiscard]] std::vector<std::string> list_signaling_restorations() const {
+    std::vector<std::string> names;
+    for (const auto& [id, tunnel] : table.get_all()) {
+      if (tunnel->reroute && tunnel->reroute->is_in<setup_state::Signaling>()) {
+        names.push_back(tunnel->name);
+      }
+    }
+    std::ranges::sort(names);
+    return names;
+  }
 };
 
 TEST_F(SetupTest, QueueServesByWorkClassThenPriorityThenSize) {
@@ -99,6 +117,90 @@ TEST_F(SetupTest, FreedBandwidthWakesOnlyTheBlockedSetupsThatMayFit) {
   advance_time(100ms);
   queue.handle_topology_changed();
   EXPECT_THAT(list_served_tunnels(), ElementsAre("too_large", "constrained"));
+}
+
+TEST_F(SetupTest, RestorationsStartTogetherWithoutContention) {
+  for (Mbps bandwidth_mbps = 1; bandwidth_mbps <= 5; ++bandwidth_mbps) {
+    add_restoration(std::to_string(bandwidth_mbps), bandwidth_mbps);
+  }
+
+  run_due_steps();
+
+  EXPECT_EQ(list_signaling_restorations().size(), 5);
+}
+
+TEST_F(SetupTest, ContentionPacesRestorationsByTheirAnswersAndHoldsNoRequest) {
+  start_contention();
+  for (Mbps bandwidth_mbps = 1; bandwidth_mbps <= 5; ++bandwidth_mbps) {
+    add_restoration(std::to_string(bandwidth_mbps), bandwidth_mbps);
+  }
+  const pomona::Setup& request = add_request("request", 1);
+
+  run_due_steps();
+  EXPECT_THAT(list_signaling_restorations(), ElementsAre("4", "5"));
+  EXPECT_TRUE(request.is_in<setup_state::Signaling>());
+
+  ASSERT_TRUE(engine.handle_resv(*table.find_saved("5")->reroute, {}));
+  run_due_steps();
+  EXPECT_THAT(list_signaling_restorations(), ElementsAre("3", "4"));
+
+  EXPECT_EQ(queue.get_next_deadline(), context.now.monotonic + 100ms);
+  advance_time(100ms);
+  run_due_steps();
+  EXPECT_THAT(list_signaling_restorations(), ElementsAre("1", "2", "3", "4"));
+}
+
+TEST_F(SetupTest, RestorationWindowGrowsWithTheBacklog) {
+  start_contention();
+  for (int index = 0; index < 100; ++index) {
+    add_restoration(std::to_string(index), 1);
+  }
+
+  run_due_steps();
+
+  EXPECT_EQ(list_signaling_restorations().size(), 25);
+}
+
+TEST_F(SetupTest, WakeRoundsAtAKnownCutSearchNothing) {
+  set_free_bandwidth(0);
+  add_restoration("t", 600);
+  run_due_steps();
+  advance_time(kExplanationDelay);
+  run_due_steps();
+  const auto run_wake_round = [this] {
+    const WorkUnits earlier_units = context.budget.get_total_units(WorkClass::kRestoration);
+    advance_time(1s);
+    queue.handle_bandwidth_improved();
+    run_due_steps();
+    return context.budget.get_total_units(WorkClass::kRestoration) - earlier_units;
+  };
+
+  EXPECT_GT(run_wake_round(), graph.get_nodes().size());
+  EXPECT_EQ(run_wake_round(), 1);
+}
+
+TEST_F(SetupTest, CleanupAfterContentionTakesNoNearlyFullLink) {
+  const auto make_link = [](const char* name, const char* neighbor, std::uint32_t metric) {
+    return AdvertisedLink{{name, neighbor, 1000, 1000, metric}, /*adjacency_id=*/1};
+  };
+  graph.set_router(
+      "b", std::array{make_link("ab", "a", 10), make_link("bc", "c", 10), make_link("short", "c", 1)});
+  graph.set_router("c", std::array{make_link("bc", "b", 10), make_link("short", "b", 1)});
+  const EdgeIndex short_edge = graph.find_edge(graph.find_node(make_router_id("b")), make_link_id("short"));
+  const auto starts_cleanup = [&](const std::string& name, Mbps free_mbps) {
+    LinkBandwidth bandwidth;
+    bandwidth.unreserved_mbps.fill(free_mbps);
+    graph.set_bandwidth(short_edge, bandwidth);
+    Tunnel& tunnel = add_tunnel(name);
+    tunnel.reoptimization_gain_percent = 5;
+    add_move(tunnel, SetupKind::kReoptimization);
+    return run_due_steps().empty();
+  };
+
+  EXPECT_TRUE(starts_cleanup("before", 60));
+  start_contention();
+  EXPECT_FALSE(starts_cleanup("nearly_full", 60));
+  EXPECT_TRUE(starts_cleanup("roomy", 70));
 }
 
 TEST_F(SetupTest, ResvEndsTheSetupAndItsPendingBandwidth) {
