@@ -8,7 +8,6 @@ namespace {
 // The flood of the topology records would take all cores from the repairs.
 constexpr Duration kRegionWithdrawalDelay = std::chrono::milliseconds(350);
 // Each router spreads its repairs over the same rounds, which orders them across all routers.
-constexpr Duration kFirstRoundDelay = std::chrono::milliseconds(100);
 constexpr Duration kRoundInterval = std::chrono::milliseconds(25);
 constexpr std::size_t kRoundCount = 6;
 
@@ -33,7 +32,7 @@ void RegionRepair::update_state() {
   }
   if (state_ == State::kAwaitingFailures && (update_lost_routers() || deadline_ <= now)) {
     state_ = State::kRepairing;
-    deadline_ = std::max(now, start_time_ + kFirstRoundDelay);
+    deadline_ = now;
     remaining_round_count_ = kRoundCount;
     repair_.postpone_timeouts(deadline_ + kRoundCount * kRoundInterval);
   } else if (state_ == State::kRepairing && remaining_round_count_ == 0 && deadline_ <= now) {

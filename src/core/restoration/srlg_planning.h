@@ -32,6 +32,9 @@ class SrlgPlanning {
   InventoryReporter reporter_;
   SrlgPlanner planner_;
   PlanTable plans_;
+  // After the loss of a region.
+  TimePoint reporter_resume_time_ = TimePoint::min();
+  TimePoint planner_resume_time_ = TimePoint::min();
 };
 
 }  // namespace pomona
