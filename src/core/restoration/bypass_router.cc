@@ -131,9 +131,13 @@ void BypassRouter::route_hop(Hop& hop, LinkId blocking_link) {
 }
 
 // The tree leads every bypass to this router, however far the blocked one has strayed. So a tunnel searches
-// its whole path if its stretch, weighted by its bandwidth, exceeds the mean bandwidth.
+// its whole path if its stretch, weighted by its bandwidth, exceeds the mean bandwidth. Around a lost region
+// nearly all do, and the shortest paths are those that are about to fill.
 bool BypassRouter::is_worth_exact_search(const Hop& hop, const RepairContext& context,
                                          std::span<const EdgeIndex> repaired_path) const {
+  if (ted_.get_diagnosis().is_region_loss) {
+    return false;
+  }
   const auto old_metric = static_cast<double>(
       ted_.measure_path(ted_.resolve_route(hop.path.head_end, context.old_route)).metric +
       ted_.get_finder().get_least_metric(ted_.get_graph().get_edge(repaired_path.back()).to));

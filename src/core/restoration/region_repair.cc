@@ -8,8 +8,11 @@ namespace {
 // The flood of the topology records would take all cores from the repairs.
 constexpr Duration kRegionWithdrawalDelay = std::chrono::milliseconds(350);
 // Each router spreads its repairs over the same rounds, which orders them across all routers.
-constexpr Duration kRoundInterval = std::chrono::milliseconds(25);
+constexpr Duration kRoundInterval = std::chrono::milliseconds(20);
 constexpr std::size_t kRoundCount = 6;
+// The records still count the LSPs that end with the region. So a link is assumed to have this share of its
+// reservable bandwidth free, until a repair finds it full.
+constexpr Mbps kAssumedFreePercent = 20;
 
 }  // namespace
 
@@ -26,9 +29,11 @@ void RegionRepair::update_state() {
   if (state_ == State::kIdle || (!has_new_failure && now < deadline_)) {
     return;
   }
-  if (has_independent_failures(ted_.get_graph(), ted_.get_srlg_index(), ted_.get_failures(),
-                               kMinRegionCauseCount)) {
+  if (!is_region_large_ && has_independent_failures(ted_.get_graph(), ted_.get_srlg_index(),
+                                                    ted_.get_failures(), kMinRegionCauseCount)) {
+    is_region_large_ = true;
     context_.overload.defer_withdrawals(start_time_ + kRegionWithdrawalDelay);
+    assume_released_bandwidth();
   }
   if (state_ == State::kAwaitingFailures && (update_lost_routers() || deadline_ <= now)) {
     state_ = State::kRepairing;
@@ -47,6 +52,7 @@ void RegionRepair::start_flooding() {
   state_ = State::kAwaitingFailures;
   start_time_ = context_.now.monotonic;
   deadline_ = start_time_ + settings_.timers.keepalive_interval;
+  is_region_large_ = false;
   lost_routers_.clear();
   repair_.postpone_timeouts(deadline_);
   // Their leases expire within a keepalive interval.
@@ -57,6 +63,19 @@ void RegionRepair::start_flooding() {
     }
   }
   notifier_.start_flooding();
+}
+
+void RegionRepair::assume_released_bandwidth() {
+  const Graph& graph = ted_.get_graph();
+  context_.budget.charge(graph.get_nodes().size() / 8);
+  for (EdgeIndex index = 0; index < graph.get_edges().size(); ++index) {
+    const Edge& edge = graph.get_edge(index);
+    const EdgeDetails& details = graph.get_details(index);
+    if (const Mbps free_mbps = Mbps{details.reservable_mbps} * kAssumedFreePercent / 100;
+        edge.is_usable && edge.free_mbps < free_mbps) {
+      ted_.record_report(graph.get_node(edge.from).id, details.link, free_mbps);
+    }
+  }
 }
 
 bool RegionRepair::update_lost_routers() {

@@ -42,6 +42,7 @@ class RegionRepair {
   enum class State : std::uint8_t { kIdle, kAwaitingFailures, kRepairing };
 
   void start_flooding();
+  void assume_released_bandwidth();
   // Returns false while the far end of an own failed link may be alive, and has not reported the failure.
   bool update_lost_routers();
   [[nodiscard]] bool is_lost(RouterId router) const;
@@ -60,6 +61,7 @@ class RegionRepair {
   TimePoint start_time_;
   TimePoint deadline_ = kNever;      // Of the wait for the failures, of the next round, or of the state.
   std::uint64_t failure_count_ = 0;  // That of the TED, as of update_state.
+  bool is_region_large_ = false;     // See kMinRegionCauseCount.
   std::vector<NodeIndex> lost_routers_;
   bool has_new_broken_hops_ = false;
   std::vector<DetachedHop> new_hops_;

@@ -119,8 +119,8 @@ void SegmentRepair::record_path_error(const Hop& hop) {
 // Each Broken hop has a timer.
 void SegmentRepair::fail_broken_hops(const std::function<bool(const Hop&)>& is_lost) {
   context_.budget.charge(kHopStepUnits * timers_.size());
-  for (const auto& [time, label] : timers_) {
-    if (Hop* hop = hops_.find_by_label(label);
+  for (const HopTimer& timer : timers_) {
+    if (Hop* hop = hops_.find_by_label(timer.label);
         hop != nullptr && hop->has_state<downstream::Broken>() && is_lost(*hop)) {
       lifecycle_.fail_hop(*hop);
     }
@@ -479,15 +479,16 @@ void SegmentRepair::send_route_update(const Hop& hop) {
 }
 
 void SegmentRepair::start_timer(const Hop& hop, TimePoint time) {
-  timers_.emplace(std::chrono::ceil<TimerInterval>(time), hop.in_label);
+  timers_.insert({std::chrono::ceil<TimerInterval>(time), hop.in_label, hop.path.lsp.tunnel});
 }
 
 void SegmentRepair::run_due_work() {
   if (tear_time_ <= context_.now.monotonic) {
     send_held_tears();
   }
-  while (!timers_.empty() && timers_.begin()->first <= context_.now.monotonic) {
-    if (Hop* hop = hops_.find_by_label(timers_.extract(timers_.begin()).value().second)) {
+  while (!timers_.empty() && timers_.begin()->time <= context_.now.monotonic) {
+    const HopTimer timer = timers_.extract(timers_.begin()).value();
+    if (Hop* hop = hops_.find_by_label(timer.label); hop != nullptr && hop->path.lsp.tunnel == timer.tunnel) {
       expire_timeouts(*hop);
     }
     context_.budget.charge(kHopStepUnits);
@@ -536,7 +537,7 @@ TimePoint SegmentRepair::get_next_deadline() const {
   if (!detached_hops_.empty() || !ended_repairs_.empty() || lifecycle_.has_lost_reservations()) {
     return context_.now.monotonic;
   }
-  return std::max(std::min(timers_.empty() ? kNever : timers_.begin()->first, tear_time_),
+  return std::max(std::min(timers_.empty() ? kNever : timers_.begin()->time, tear_time_),
                   context_.now.monotonic);
 }
 

@@ -78,6 +78,15 @@ class SegmentRepair {
   void fill_status(StatusView& status) const;
 
  private:
+  // When to check which hop. One that is early only sends an update too soon.
+  struct HopTimer {
+    TimePoint time;
+    Label label = 0;
+    TunnelId tunnel{};  // A released label may belong to another tunnel by then.
+
+    auto operator<=>(const HopTimer&) const = default;
+  };
+
   void handle_message(SegmentTearMessage tear, LinkId link);
   void handle_message(SpliceMessage splice, LinkId link);
   void handle_message(const RepairErrMessage& error, LinkId link);
@@ -120,8 +129,7 @@ class SegmentRepair {
   std::vector<EndedRepair> ended_repairs_;
   std::vector<std::pair<LinkId, SegmentTearMessage>> held_tears_;
   TimePoint tear_time_ = kNever;  // When `held_tears_` leave.
-  // When to check which hop. The deadlines are in the hops' states, so an outdated timer is harmless.
-  absl::btree_set<std::pair<TimePoint, Label>> timers_;
+  absl::btree_set<HopTimer> timers_;
   TimePoint wait_start_;
 
   std::uint64_t refusal_count_ = 0;
