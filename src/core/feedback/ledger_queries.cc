@@ -15,6 +15,8 @@ namespace {
 // its timeout grace, since the reply is then more likely queued.
 constexpr Duration kQueryResendInterval = std::chrono::milliseconds(300);
 constexpr std::uint64_t kUnusableEdgeDigest = kUnknownDrainsDigest + 1;
+// A proxy doubles the round trip, so fewer owners are asked directly.
+constexpr std::size_t kMinProxiedOwnerCount = 16;
 constexpr Duration kQueryStateLifetime = std::chrono::seconds(10);
 // A reply takes at most 104 bytes for each link and 24 for the rest, and must count as signaling.
 constexpr std::size_t kMaxLinksPerQuery = (kMaxSignalingPayloadBytes - 24) / 104;
@@ -25,7 +27,7 @@ LedgerQueries::EdgeKey LedgerQueries::make_key(EdgeIndex edge) const {
   return {graph_.get_node(graph_.get_edge(edge).from).id, graph_.get_details(edge).link};
 }
 
-void LedgerQueries::request_report(EdgeIndex edge, TimePoint since) {
+void LedgerQueries::request_report(EdgeIndex edge, TimePoint since, bool allows_proxy) {
   const TimePoint now = context_.now.monotonic;
   if (next_sweep_time_ <= now) {
     next_sweep_time_ = now + kQueryStateLifetime;
@@ -39,13 +41,38 @@ void LedgerQueries::request_report(EdgeIndex edge, TimePoint since) {
                                 ? kMinQueryInterval
                                 : kQueryResendInterval + context_.overload.get_timeout_grace();
   if (state.query_time < since || state.query_time + interval <= now) {
+    // The proxy may have failed, or be of a release that answers only for its own links.
+    needs_direct_queries_ |= !allows_proxy || state.unanswered_since <= now - kQueryResendInterval;
     state.query_time = now;
     state.unanswered_since = std::min(state.unanswered_since, now);
     queued_links_[key.first].push_back(key.second);
   }
 }
 
+// Head-ends that one cut blocks choose the same proxy: its owner with the least ID.
+void LedgerQueries::send_proxied_query() {
+  const RouterId proxy = queued_links_.begin()->first;
+  wire::DatagramPayload payload;
+  wire::LedgerQuery& query = *payload.mutable_ledger_query();
+  query.set_sender(to_integer(own_id_));
+  query.set_time_us(static_cast<std::uint64_t>(context_.now.monotonic.time_since_epoch().count()));
+  while (has_queued_queries() && std::cmp_less(query.links_size(), kMaxProxiedLinkCount)) {
+    auto& [owner, links] = *queued_links_.begin();
+    edges_[{owner, links.back()}].query_time = context_.now.monotonic;
+    query.add_owners(to_integer(owner));
+    query.add_links(to_integer(links.back()));
+    if (links.pop_back(); links.empty()) {
+      queued_links_.erase(queued_links_.begin());
+    }
+  }
+  sender_(proxy, payload);
+}
+
 void LedgerQueries::send_queries(WorkBudget& budget) {
+  while (!needs_direct_queries_ && queued_links_.size() >= kMinProxiedOwnerCount &&
+         queued_links_.begin()->first != own_id_) {
+    send_proxied_query();
+  }
   for (WorkShare share(budget); has_queued_queries() && share.take_step();) {
     const auto entry = queued_links_.extract(queued_links_.begin());
     const RouterId owner = entry.key();
@@ -65,6 +92,7 @@ void LedgerQueries::send_queries(WorkBudget& budget) {
       sender_(owner, payload);
     }
   }
+  needs_direct_queries_ &= has_queued_queries();
 }
 
 bool LedgerQueries::is_awaiting_report(EdgeIndex edge, TimePoint request_time) const {
@@ -160,10 +188,10 @@ void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
 }
 
 std::vector<EdgeIndex> LedgerQueries::handle_reply(const wire::LedgerReply& reply) {
-  const RouterId owner{reply.owner()};
   const TimePoint query_time{Duration(static_cast<Duration::rep>(reply.query_time_us()))};
   std::vector<EdgeIndex> edges;
   for (const wire::LedgerReply::Link& link : reply.links()) {
+    const RouterId owner{link.owner() != 0 ? link.owner() : reply.owner()};
     const auto entry = edges_.find({owner, LinkId{link.link()}});
     const EdgeIndex edge = graph_.find_edge(graph_.find_node(owner), LinkId{link.link()});
     if (entry == edges_.end() || edge == kNoEdge || link.unreserved_mbps_size() != kPriorityCount ||

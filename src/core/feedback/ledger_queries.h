@@ -36,6 +36,8 @@ class LedgerQueries {
   // An answered query is not repeated sooner.
   static constexpr Duration kMinQueryInterval = std::chrono::milliseconds(50);
 
+  static constexpr std::size_t kMaxProxiedLinkCount = 256;
+
   LedgerQueries(const Context& context, RouterId own_id, const Graph& graph, const Ledger& ledger,
                 Sender sender)
       : context_(context), own_id_(own_id), graph_(graph), ledger_(ledger), sender_(std::move(sender)) {}
@@ -48,8 +50,9 @@ class LedgerQueries {
   void set_drains_known(bool are_known) { are_drains_known_ = are_known; }
 
   // Queues a query for `edge`, unless a recent one has left at `since` or later.
-  void request_report(EdgeIndex edge, TimePoint since);
+  void request_report(EdgeIndex edge, TimePoint since, bool allows_proxy = true);
   // Sends one message to each owner with queued queries, as far as `budget` lasts: each needs a path search.
+  // If the owners are many, one message to a proxy replaces those.
   void send_queries(WorkBudget& budget);
   [[nodiscard]] bool has_queued_queries() const { return !queued_links_.empty(); }
   // Whether a report that was requested at `request_time` has neither arrived nor is overdue.
@@ -85,6 +88,7 @@ class LedgerQueries {
     Mbps notice_free_mbps = 0;
   };
 
+  void send_proxied_query();
   [[nodiscard]] EdgeKey make_key(EdgeIndex edge) const;
   [[nodiscard]] std::uint64_t compute_edge_digest(EdgeIndex edge) const;
 
@@ -97,6 +101,7 @@ class LedgerQueries {
   bool are_drains_known_ = true;
   std::map<EdgeKey, EdgeState> edges_;
   std::map<RouterId, std::vector<LinkId>> queued_links_;
+  bool needs_direct_queries_ = false;  // For some of `queued_links_`.
   TimePoint next_sweep_time_;
 };
 

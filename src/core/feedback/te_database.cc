@@ -40,13 +40,16 @@ TeDatabase::TeDatabase(Context& context, const RouterSettings& settings, const G
       finder_(graph, own_id_, &context.budget),
       srlg_index_(graph),
       ledger_queries_(context, own_id_, graph, ledger, std::bind_front(&TeDatabase::send_datagram, this)),
+      ledger_proxy_(context, graph, ledger_queries_, std::bind_front(&TeDatabase::send_datagram, this)),
       topology_poll_(context, own_id_, graph, datagrams, std::bind_front(&TeDatabase::send_datagram, this),
                      [this] { return ledger_queries_.list_live_links(); }) {
   datagrams.add_handler(wire::DatagramPayload::kLedgerQuery, [this](const auto& payload, auto&& /*bytes*/) {
-    ledger_queries_.handle_query(payload.ledger_query());
+    const wire::LedgerQuery& query = payload.ledger_query();
+    query.owners().empty() ? ledger_queries_.handle_query(query) : ledger_proxy_.handle_query(query);
   });
   datagrams.add_handler(wire::DatagramPayload::kLedgerReply, [this](const auto& payload, auto&& /*bytes*/) {
     handle_ledger_reply(payload.ledger_reply());
+    ledger_proxy_.answer_finished_rounds();
   });
 }
 

@@ -5,7 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "core/feedback/failure_diagnosis.h"
-#include "core/feedback/ledger_queries.h"
+#include "core/feedback/ledger_proxy.h"
 #include "core/feedback/topology_poll.h"
 #include "core/ledger/ledger.h"
 #include "core/paths/path_finder.h"
@@ -154,6 +154,7 @@ class TeDatabase {
   PathFinder finder_;
   SrlgIndex srlg_index_;
   LedgerQueries ledger_queries_;
+  LedgerProxy ledger_proxy_;
   TopologyPoll topology_poll_;
   std::uint64_t ledger_reply_count_ = 0;
 
