@@ -14,9 +14,10 @@ constexpr Duration kSaturatedScanInterval = milliseconds(40);
 // A loop that is this late shows a saturated machine, which then counts as such for kSaturationMemoryTime.
 constexpr Duration kSaturatedLoopLag = milliseconds(20);
 constexpr Duration kSaturationMemoryTime = std::chrono::seconds(1);
-// Between two looks for overdue evidence there. Most of it is that of broken LSPs, whose repairs need the
-// cores.
+// Between two looks there for evidence that is overdue by more than kMaxCatchUpTime. Most of it is that of
+// broken LSPs, whose repairs need the cores. Any other must gain time at each hop.
 constexpr Duration kSaturatedRetryInterval = milliseconds(100);
+constexpr Duration kMaxCatchUpTime = kEvidenceSlack + kMaxWakeupDelay;
 constexpr Duration kToleratedThreadLag = milliseconds(2);
 constexpr int kMaxGracePerThreadLag = 1000;
 // A loop this late for its report of expired evidence is urgent.
@@ -276,7 +277,7 @@ void LivenessAgent::schedule_listing(const Listing& listing, Duration lead_time,
     return;
   }
   if (time <= now) {
-    time = now + (now < saturated_until_
+    time = now + (now < saturated_until_ && time + kMaxCatchUpTime <= now
                       ? kSaturatedRetryInterval
                       : std::min(listing.limit.hop_allowance - 2 * kAgeMargin, kMinAgeRetryInterval));
   }

@@ -1,4 +1,6 @@
 // Event loops that wait for a core or hang, while their liveness threads run.
+#include <random>
+
 #include "core/wire/frame.pb.h"
 #include "scenario.h"
 
@@ -37,6 +39,27 @@ TEST_F(LivenessThreadTest, LoopsThatWaitForACoreKeepTunnelsAndAdjacencies) {
   for (char router = 'a'; router <= 'z'; ++router) {
     EXPECT_EQ(get_counter({router}, "adjacency_losses"), 0) << router;
   }
+}
+
+// Each pause makes the evidence overdue, as on a host that steals CPU time.
+TEST_F(LivenessThreadTest, EvidenceCatchesUpAfterPausesOnASaturatedMachine) {
+  const std::string routers = "abcdefghijklmnopqrstuvwxyz";
+  start_chain(25);
+  std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): The test is reproducible.
+  for (int step = 0; step < 1000; ++step) {
+    std::string paused_routers;
+    std::ranges::copy_if(routers, std::back_inserter(paused_routers), [&](char) { return random() % 5 < 2; });
+    stall_loops(step % 2 == 0 ? routers : "", 55ms);
+    for (const char router : paused_routers) {
+      get_simulator().apply_action(PauseRouterAction{{router}}, [](const auto& /*result*/) {});
+    }
+    run_for(30ms);
+    for (const char router : paused_routers) {
+      get_simulator().apply_action(ResumeRouterAction{{router}}, [](const auto& /*result*/) {});
+    }
+    run_for(100us);
+  }
+  EXPECT_EQ(get_down_count("a/t"), 0);
 }
 
 TEST_F(LivenessThreadTest, SlowLinkOutlastsALateLoop) {
