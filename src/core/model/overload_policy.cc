@@ -56,15 +56,6 @@ constexpr Duration kMaxLostTickTime = milliseconds(375);
 // A busy neighbor on the same machine gets no more CPU time than this router, and so runs far later.
 constexpr int kRenewalGracePerTimeoutGrace = 3;
 
-// The longest waits of the routers on a path are about this many times the average one.
-constexpr int kAgeLimitReductionPerLag = 100;
-// About the longest wait for a core at the start of a burst.
-constexpr Duration kMaxAgeLimitReduction = milliseconds(300);
-// After an overload this long, the next burst or failure probably saturates the machine again, sooner than
-// lower limits could take effect. So they stay low.
-constexpr Duration kMinRecurringOverloadTime = seconds(3);
-constexpr Duration kLowAgeLimitTime = seconds(60);
-
 // Answers are handled as they arrive. So that they take no slice longer than a lease, a saturated router has
 // at most this time divided by its lag in unanswered moves: 120 at a lag of 100 ms. Its timers are far apart,
 // so its lag understates its wait for a core.
@@ -93,9 +84,6 @@ void OverloadPolicy::record_slice(TimePoint due_time, TimePoint now) {
     average_lag_ = std::min(average_lag_, kToleratedLag / 2);
     overload_time_ = peak_tick_lag_ = lost_tick_time_ = {};
     planning_time_ = TimePoint::min();
-  }
-  if (overload_time_ >= kMinRecurringOverloadTime) {
-    low_age_limits_end_ = now + kLowAgeLimitTime;
   }
   if (average_lag_ > kToleratedBurstLag) {
     overload_time_ = std::max(overload_time_, kMaxBurstTime);
@@ -171,12 +159,6 @@ LeaseGrace OverloadPolicy::get_lease_grace() const {
 // The message may pass two routers that wake up late, and each router may hold it and its answer for a batch.
 Duration OverloadPolicy::get_path_timeout(std::size_t hop_count, Duration round_trip) const {
   return 2 * kMaxWakeupDelay + round_trip + 2 * static_cast<Duration::rep>(hop_count) * batching_delay_;
-}
-
-Duration OverloadPolicy::get_age_limit_reduction() const {
-  return last_sample_time_ < low_age_limits_end_
-             ? kMaxAgeLimitReduction
-             : std::min(kAgeLimitReductionPerLag * average_lag_, kMaxAgeLimitReduction);
 }
 
 std::int64_t OverloadPolicy::get_move_window() const {

@@ -78,8 +78,6 @@ class OverloadPolicy {
   [[nodiscard]] LeaseGrace get_lease_grace() const;
   // The timeout of a message and its answer, which cross `hop_count` links with `round_trip` in all.
   [[nodiscard]] Duration get_path_timeout(std::size_t hop_count, Duration round_trip) const;
-  // By how much a router lowers the age limits of its evidence, since its keepalives leave late.
-  [[nodiscard]] Duration get_age_limit_reduction() const;
   // How many moves of one head-end may await their answers.
   [[nodiscard]] std::int64_t get_move_window() const;
 
@@ -91,7 +89,6 @@ class OverloadPolicy {
   TimePoint withdrawal_time_ = TimePoint::min();
   TimePoint batch_end_ = TimePoint::min();
   TimePoint planning_time_ = TimePoint::min();  // Planning pauses until then.
-  TimePoint low_age_limits_end_ = TimePoint::min();
 
   Duration average_lag_{};
   Duration last_lag_{};

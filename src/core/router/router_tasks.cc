@@ -102,7 +102,7 @@ void Router::Modules::run_liveness() {
     scheduler.wake_task(flooding_task);
     scheduler.wake_task(planning_task);
   }
-  evidence.set_overload_limits(context.overload.get_age_limit_reduction(), batching_delay);
+  evidence.set_batching_delay(batching_delay);
   for (const LinkId link : evidence.take_due_links(context.now.monotonic)) {
     link_state.request_keepalive(link);
   }

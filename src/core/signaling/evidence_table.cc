@@ -23,11 +23,6 @@ constexpr milliseconds kDatagramFallbackTime{500};
 
 }  // namespace
 
-void EvidenceTable::set_overload_limits(Duration limit_reduction, Duration batching_delay) {
-  batching_delay_ = batching_delay;
-  limit_reduction_ = limit_reduction;
-}
-
 void EvidenceTable::confirm_tail_end(Label label, const AgeLimit& limit) {
   set_entry(label, kNever, limit);
 }
@@ -403,9 +398,8 @@ void EvidenceTable::add_to_list(std::vector<Label>& labels, Label label) {
   }
 }
 
-TimePoint EvidenceTable::get_due_time(const Entry& entry) const {
-  const Duration limit = milliseconds(entry.age_limit_ms);
-  return entry.listed_evidence + limit - std::min(limit_reduction_, limit / 3);
+TimePoint EvidenceTable::get_due_time(const Entry& entry) {
+  return entry.listed_evidence + milliseconds(entry.age_limit_ms);
 }
 
 void EvidenceTable::schedule_tick(const Entry& entry, LinkEntries& link, TimePoint now) const {
@@ -414,13 +408,10 @@ void EvidenceTable::schedule_tick(const Entry& entry, LinkEntries& link, TimePoi
     return;
   }
   const Duration max_interval = milliseconds(entry.hop_allowance_ms) - 2 * kAgeMargin;
-  TimePoint time = std::max(get_due_time(entry), now + std::min(kEarlyTickInterval, max_interval));
-  // Evidence that is past its unreduced limit, as after a long bypass, must gain time at each hop.
-  if (batching_delay_ == Duration{}) {
-    const TimePoint limit_time = entry.listed_evidence + milliseconds(entry.age_limit_ms);
-    time = std::min(time, std::max(limit_time, now + kMinAgeRetryInterval));
-  }
-  link.tick_time = std::min(link.tick_time, time);
+  // Evidence that is past its limit, as after a long bypass, must gain time at each hop.
+  const Duration retry_interval = batching_delay_ == Duration{} ? kMinAgeRetryInterval : kEarlyTickInterval;
+  link.tick_time =
+      std::min(link.tick_time, std::max(get_due_time(entry), now + std::min(retry_interval, max_interval)));
 }
 
 std::uint32_t EvidenceTable::take_age_ms(Entry& entry, LinkEntries& link, TimePoint now) const {

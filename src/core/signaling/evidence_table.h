@@ -25,9 +25,8 @@ class EvidenceTable {
   void set_timing(LinkId link, const LinkTiming& timing) { links_[link].timing = timing; }
   // These require a set_timing for `link`.
   [[nodiscard]] Duration get_round_trip(LinkId link) const { return links_.at(link).timing.round_trip; }
-  // A late router lowers its age limits by `limit_reduction`, since its keepalives leave late. With a
-  // `batching_delay`, its early keepalives share wake-ups.
-  void set_overload_limits(Duration limit_reduction, Duration batching_delay = {});
+  // With a batching delay, early keepalives share wake-ups.
+  void set_batching_delay(Duration delay) { batching_delay_ = delay; }
   void remove_link(LinkId link);
 
   // `channel` outlives this table, and is required for any session.
@@ -180,7 +179,7 @@ class EvidenceTable {
   std::uint32_t take_age_ms(Entry& entry, LinkEntries& link, TimePoint now) const;
   void schedule_tick(const Entry& entry, LinkEntries& link, TimePoint now) const;
   // When the age that was last listed for `entry` reaches its limit.
-  [[nodiscard]] TimePoint get_due_time(const Entry& entry) const;
+  [[nodiscard]] static TimePoint get_due_time(const Entry& entry);
   // Whether the evidence of `entry` has passed its limit after `start`, and has not expired.
   [[nodiscard]] bool is_evidence_late(const Entry& entry, TimePoint start, TimePoint now) const;
   [[nodiscard]] TimePoint get_lateness_check_time() const;
@@ -194,7 +193,6 @@ class EvidenceTable {
   // The watched hops whose repair is not reported yet, with the `confirmed_at` of their old route.
   absl::flat_hash_map<Label, TimePoint> old_route_evidence_;
   std::size_t listed_count_ = 0;
-  Duration limit_reduction_{};
   Duration batching_delay_{};
   TimePoint change_time_ = kNever;
   TimePoint lateness_checked_at_;

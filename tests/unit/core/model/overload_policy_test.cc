@@ -139,25 +139,5 @@ TEST_F(OverloadPolicyTest, SlippingTicksLengthenLeasesUpToALimit) {
   EXPECT_EQ(policy.get_lease_grace().base, 0ms);
 }
 
-TEST_F(OverloadPolicyTest, AgeLimitsStayLowForAMinuteAfterALongOverload) {
-  run_with_lag(2s, 20ms);
-  run_with_lag(10s, 0ms);
-  EXPECT_LT(policy.get_age_limit_reduction(), 10ms);
-
-  run_with_lag(3s, 20ms);
-  run_with_lag(59s, 0ms);
-  EXPECT_EQ(policy.get_age_limit_reduction(), 300ms);
-  run_with_lag(3s, 0ms);
-  EXPECT_LT(policy.get_age_limit_reduction(), 10ms);
-}
-
-TEST_F(OverloadPolicyTest, LagLowersTheAgeLimitByAtMost300Ms) {
-  EXPECT_EQ(policy.get_age_limit_reduction(), 0ms);
-  run_with_lag(10s, 500us);
-  EXPECT_NEAR(policy.get_age_limit_reduction() / 1.0ms, 50, 1);
-  run_with_lag(10s, 50ms);
-  EXPECT_EQ(policy.get_age_limit_reduction(), 300ms);
-}
-
 }  // namespace
 }  // namespace pomona

@@ -143,12 +143,6 @@ TEST_F(EvidenceTableTest, OverdueAgeNeedsAKeepaliveOnlyOnceThereIsNewerEvidence)
   EXPECT_THAT(table.take_due_links(kStart + 1020ms), ElementsAre(kInLink));
 }
 
-TEST_F(EvidenceTableTest, LagLowersTheAgeLimit) {
-  table.set_overload_limits(50ms);
-  table.start_listing(kLabel, kInLink, kStart);
-  EXPECT_EQ(table.get_tick_time(), kStart - 100ms + 1020ms);
-}
-
 TEST_F(EvidenceTableTest, PartialListsTakeTurnsAndASlowPassIsReportedOnce) {
   for (const Label label : {20, 21, 22, 23}) {
     table.confirm_tail_end(label, kDownstreamLimit);
