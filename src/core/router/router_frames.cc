@@ -175,6 +175,8 @@ void Router::Modules::fill_ages(LinkId link, wire::Frame& frame, std::size_t max
   if (restart.is_link_suspended(link) || evidence.is_pacing_list(link, context.now.monotonic)) {
     return;
   }
+  // The headers of other frames can fill a small window. A full one admits only one keepalive an interval.
+  max_bytes = std::max<std::size_t>(max_bytes, SendWindow::kInitialBytes);
   const std::vector<std::uint32_t> ages =
       evidence.list_ages(link, max_bytes / sizeof(std::uint32_t), context.now.monotonic);
   frame.mutable_lsp_ages()->Add(ages.begin(), ages.end());

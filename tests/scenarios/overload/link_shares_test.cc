@@ -1,6 +1,8 @@
 // Each kind of payload gets a share of a link, and none ends its adjacency.
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "scenario.h"
 
 namespace pomona {
@@ -204,6 +206,7 @@ TEST_P(LongSlowLinks, LinkWithUndeclaredDelayCarriesABatchInTime) {
 }
 
 TEST_P(LongSlowLinks, WindowOpensAgainAfterTheDelayHasRisen) {
+  allow_violations("link_delay_exceeded");  // It is true, but the checker does not know of the new delay.
   const TunnelSpec spec = start_line(1, 5ms, {.rate_kbps = 10'000});
   add_tunnels("a", 3000, spec);
   run_for(3s);
@@ -381,16 +384,19 @@ TEST_P(SharedBottleneck, RestorationOverItKeepsEveryAdjacency) {
   EXPECT_EQ(get_status("a").down_tunnel_count, 0);
 }
 
-// An open bug: see journal/bugs/full_bottleneck_delays_evidence.md. Once it is fixed, expect 0.
-TEST_F(SharedBottleneck, StillReportsRestoredTunnelsUnconfirmed) {
+TEST_F(SharedBottleneck, RestoredTunnelsStayConfirmedWhileSetupsFillTheWindows) {
   constexpr std::size_t kTunnelCount = 2000;
   restore_over_bottleneck({1000, kTunnelCount, 1ms});
-  std::size_t interrupted_count = 0;
+  const auto is_failure = [](const TunnelEvent& event, const TunnelEvent& next_event) {
+    return event.state != TunnelState::kDown && next_event.state == TunnelState::kDown;
+  };
   for (std::size_t index = 1; index <= kTunnelCount; ++index) {
-    // The cut explains one report.
-    interrupted_count += get_down_count(fmt::format("a/customer-{:05}", index)) > 1 ? 1 : 0;
+    const std::vector<TunnelEvent> events = get_events(fmt::format("a/customer-{:05}", index));
+    // The cut explains one.
+    ASSERT_LE(
+        std::inner_product(events.begin(), events.end() - 1, events.begin() + 1, 0, std::plus(), is_failure),
+        1);
   }
-  EXPECT_GT(interrupted_count, 0);
 }
 
 TEST_F(LinkShares, LinksOfABottleneckConnectTogetherWithoutALoss) {
