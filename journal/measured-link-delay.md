@@ -20,7 +20,7 @@ The head-ends already review their tunnels after a changed delay, so the moves n
 **On real processes**, through a delaying proxy, one run each: links of 50 and 180 ms, of 100 to 160 ms, and of 50 ms at 2 Mbit/s or under 100 requests a second were advertised about 10 s after they came up.
 A link of 1 Mbit/s under those requests, and one to a router that was paused for 60 ms in every 62, were not within 45 s.
 
-**Limits.** A restart forgets the value for 10 s. A path that grows while the link is up is advertised after 10 to 15 s. A control channel below about 300 kbit/s counts as long. A queue that never empties in 10 s cannot be told from a longer path.
+**Limits.** A restart forgets the value for 10 s. A path that grows while the link is up is advertised after 10 to 15 s. A queue that never empties in 10 s cannot be told from a longer path.
 On real processes, an idle link shaped to 64, 100, 160 or 256 kbit/s advertised no delay within 60 s (one run each), so only the simulator has shown a false one.
 An undeclared asymmetry cannot be measured without common clocks.
 

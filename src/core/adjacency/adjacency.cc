@@ -229,6 +229,10 @@ void Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
     connection.pacer.get_window().expect_datagrams(measure_age_bytes(frame));
     frame.clear_lsp_ages();
   }
+  const bool is_probe = may_probe_delay() && delay_monitor_.take_probe(now);
+  if (const std::size_t padding_bytes = delay_monitor_.get_probe_padding(); is_probe && padding_bytes > 0) {
+    frame.mutable_probe_padding()->resize(padding_bytes);
+  }
   connection.pacer.finish_frame(frame, now, may_send_payload());
   connection.restart.finish_frame(frame, is_signaling_sent());
   connection.sent_signaling_count += has_signaling_part(frame) ? 1 : 0;
@@ -238,7 +242,6 @@ void Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
     connection.blocked_age_bytes += measure_age_bytes(frame);
     connection.is_writable = connection.blocked_age_bytes >= connection.pacer.get_window().get_size_bytes();
   }
-  const bool is_probe = may_probe_delay() && delay_monitor_.take_probe(now);
   if (take_poll(now) || is_probe) {
     frame.mutable_lease()->set_requests_ack(true);
   }

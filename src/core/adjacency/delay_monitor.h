@@ -34,6 +34,8 @@ class DelayMonitor {
   [[nodiscard]] bool is_probe_due(TimePoint now) const {
     return is_unconfirmed_ && now >= next_probe_time_ && probe_time_ == kNever;
   }
+  // The bytes to add to the probe that take_probe has just begun. Their delay shows a low rate.
+  [[nodiscard]] std::size_t get_probe_padding() const { return is_probe_padded_ ? kProbePaddingBytes : 0; }
   // False if a `round_trip` that was measured otherwise confirms the declared delay.
   [[nodiscard]] bool needs_samples(Duration round_trip) const {
     return measured_delay_ > Duration{} || round_trip / 2 > get_tolerated_delay();
@@ -49,13 +51,19 @@ class DelayMonitor {
   void set_measured_delay(Duration delay) { measured_delay_ = delay; }
 
  private:
+  static constexpr std::size_t kProbePaddingBytes = 1024;
+
   // An unbroken series of samples that all exceed the advertised delay.
   struct Excess {
     TimePoint start;
     Duration least_delay{};
+    Duration least_padded_delay = Duration::max();
+    int probe_count = 0;
   };
 
   [[nodiscard]] Duration get_tolerated_delay() const;
+  [[nodiscard]] bool is_delay_excessive(Duration delay, bool may_be_slow) const;
+  void finish_excess();
 
   std::minstd_rand random_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): restart_measurement seeds it.
   Duration declared_delay_{};
@@ -63,7 +71,9 @@ class DelayMonitor {
   Duration measured_delay_{};
   TimePoint first_sample_time_ = kNever;  // Of this connection.
   std::optional<Excess> excess_;
-  bool is_unconfirmed_ = false;    // The last sample does not confirm the advertised delay.
+  bool is_unconfirmed_ = false;  // The last sample does not confirm the advertised delay.
+  bool has_low_rate_ = false;    // Padded probes have shown it on this connection.
+  bool is_probe_padded_ = false;
   TimePoint next_probe_time_;      // Applies while `is_unconfirmed_`.
   TimePoint probe_time_ = kNever;  // Of the probe that awaits its answer.
 };

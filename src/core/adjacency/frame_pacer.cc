@@ -97,7 +97,7 @@ void FramePacer::finish_frame(wire::Frame& frame, TimePoint now, bool may_add_pa
   std::ptrdiff_t byte_count = measure_bytes(frame);
   const bool is_probe = may_add_payload && window_.get_probe_time() <= now;
   if (is_probe && byte_count < window_.get_probe_bytes()) {
-    frame.mutable_probe_padding()->resize(window_.get_probe_bytes() - byte_count);
+    frame.mutable_probe_padding()->append(window_.get_probe_bytes() - byte_count, '\0');
     byte_count = window_.get_probe_bytes();
   }
   frame.mutable_lease()->set_requests_ack(

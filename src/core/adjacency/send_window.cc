@@ -54,9 +54,8 @@ TimePoint SendWindow::get_stream_departure_time() const {
   return frame == frames_.end() ? kNever : get_next_departure_time(frame->time - Duration(1));
 }
 
-// The ages of a fast link take only a part of each keepalive interval, so some round trips meet no queue.
 bool SendWindow::is_busy() const {
-  return (is_fast() ? payload_usage_ : usage_).byte_count >
+  return standing_usage_.byte_count >
          std::max(kUnqueuedInitialBytes, std::max(size_bytes_, measured_size_bytes_) / 2);
 }
 
@@ -106,6 +105,9 @@ void SendWindow::record_datagram(std::ptrdiff_t byte_count, std::ptrdiff_t age_b
 }
 
 void SendWindow::add_frame(SentFrame frame) {
+  // Ages that the link delivers as fast as they come leave its queue empty once in each keepalive interval.
+  const bool may_ages_queue =
+      !is_fast() && frame.age_bytes + std::ptrdiff_t{sizeof(std::uint32_t)} > get_free_age_bytes();
   frame.flight_bytes = flight_bytes_ += frame.byte_count;
   frame.queued_bytes = queued_bytes_ += frame.byte_count;
   age_flight_bytes_ += frame.age_bytes;
@@ -115,7 +117,7 @@ void SendWindow::add_frame(SentFrame frame) {
     probes_.record_probe();
   } else if (!probes_.is_probing()) {
     usage_.record_sample(queued_bytes_, frame.time);
-    payload_usage_.record_sample(queued_bytes_ - age_flight_bytes_, frame.time);
+    standing_usage_.record_sample(queued_bytes_ - (may_ages_queue ? 0 : age_flight_bytes_), frame.time);
   }
   frames_.push_back(frame);
 }

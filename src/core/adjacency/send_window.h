@@ -166,7 +166,7 @@ class SendWindow {
   std::size_t open_request_count_ = 0;
   std::ptrdiff_t idle_size_bytes_ = kInitialBytes;  // What an unused window of a slow link closes to.
   PeakUsage usage_;
-  PeakUsage payload_usage_;  // Without the ages.
+  PeakUsage standing_usage_;  // Without ages that cause no standing queue.
   RoundTripEstimator round_trips_;
   ProbeSchedule probes_;
 };

@@ -6,12 +6,18 @@ namespace pomona {
 namespace {
 
 constexpr std::size_t kTaggedAgesPerDatagram = 150;  // An age and its tag take up to 7 bytes.
+constexpr std::int64_t kDatagramHeaderBytes = 90;
+constexpr std::int64_t kMinTaggedAgeBytes = 5;
 constexpr std::size_t kMaxRepeatedAgeCount = 1024;
 constexpr Duration kLossyPathTime = std::chrono::minutes(1);
 // Ages outside the send window could keep a longer queue full, so the loop takes them over for
 // kQueueMemoryTime.
 constexpr Duration kMaxQueueingDelay = std::chrono::milliseconds(100);
 constexpr Duration kQueueMemoryTime = std::chrono::seconds(5);
+// A list that the link delivers this fast causes no queue alone. But many links may share a bottleneck, so
+// the thread tolerates only as much delay as a lease does.
+constexpr Duration kMaxLightListTime = std::chrono::milliseconds(25);
+constexpr Duration kMaxForeignDelay = std::chrono::milliseconds(450);
 constexpr Duration kBaseRoundTripPeriod = std::chrono::seconds(30);
 
 }  // namespace
@@ -47,7 +53,9 @@ void LivenessPeer::handle_datagram(const wire::LivenessDatagram& datagram, TimeP
   }
   if (is_newest) {
     echo_delay_ = Duration(std::min<std::uint64_t>(message.echo_delay_us(), INT64_MAX));
-    record_round_trip(arrival_time);
+    record_round_trip(arrival_time, datagram.train_rate_kbps());
+    trains_.record_datagram(message.timestamp_us(),
+                            kDatagramHeaderBytes + (kMinTaggedAgeBytes * datagram.ages_size()), arrival_time);
     session_->expiry.store(lease_.get_expiry(), std::memory_order_relaxed);
     session_->echo_time.store(lease_.get_last_echo_time(), std::memory_order_relaxed);
     session_->arrival_time.store(arrival_time, std::memory_order_relaxed);
@@ -62,7 +70,7 @@ void LivenessPeer::handle_datagram(const wire::LivenessDatagram& datagram, TimeP
   }
 }
 
-void LivenessPeer::record_round_trip(TimePoint arrival_time) {
+void LivenessPeer::record_round_trip(TimePoint arrival_time, std::uint32_t train_rate_kbps) {
   if (arrival_time >= period_end_) {
     period_end_ = arrival_time + kBaseRoundTripPeriod;
     base_round_trip_ = std::exchange(period_round_trip_, Duration::max());
@@ -72,7 +80,10 @@ void LivenessPeer::record_round_trip(TimePoint arrival_time) {
   session_->round_trip.store(std::max(lease_.get_timing().round_trip, base_round_trip_),
                              std::memory_order_relaxed);
   const Duration max_delay = link_rate_ == LinkRate::kFast ? kMaxQueueingDelay : kMaxQueueingDelay / 4;
-  if (lease_.get_timing().round_trip > base_round_trip_ + max_delay) {
+  const bool is_list_light = link_rate_ == LinkRate::kFast && train_rate_kbps > 0 &&
+                             train_rate_kbps >= TrainMeter::compute_rate_kbps(
+                                                    kMinTaggedAgeBytes * listing_count_, kMaxLightListTime);
+  if (lease_.get_timing().round_trip > base_round_trip_ + (is_list_light ? kMaxForeignDelay : max_delay)) {
     queued_until_ = arrival_time + kQueueMemoryTime;
   }
 }
@@ -174,6 +185,7 @@ void LivenessPeer::finish_keepalive(TimePoint now, wire::LivenessDatagram& scrat
   scratch.set_may_list_ages(link_rate_ != LinkRate::kSlow);
   scratch.set_max_grace_ms(static_cast<std::uint32_t>(lag_.max_lease_grace / std::chrono::milliseconds(1)));
   scratch.set_is_loop_late(lag_.is_loop_late);
+  scratch.set_train_rate_kbps(trains_.get_rate_kbps(now));
   scratch.set_has_seen_loss(now < lossy_until_);
   for (std::size_t first = 0; first == 0 || first < ages_.size(); first += kTaggedAgesPerDatagram) {
     const std::size_t end = std::min(first + kTaggedAgesPerDatagram, ages_.size());

@@ -7,6 +7,7 @@
 #include "core/adjacency/lease.h"
 #include "core/adjacency/silence_timer.h"
 #include "core/liveness/liveness_channel.h"
+#include "core/liveness/train_meter.h"
 #include "core/wire/liveness.pb.h"
 
 namespace pomona {
@@ -63,7 +64,7 @@ class LivenessPeer {
  private:
   [[nodiscard]] Timers get_timers() const;
   [[nodiscard]] TimePoint get_expiry() const;
-  void record_round_trip(TimePoint arrival_time);
+  void record_round_trip(TimePoint arrival_time, std::uint32_t train_rate_kbps);
   void update_max_age_count(TimePoint now);
   [[nodiscard]] bool is_list_complete() const { return std::cmp_less_equal(listing_count_, max_age_count_); }
   [[nodiscard]] bool has_arrival_since(TimePoint time) const {
@@ -74,6 +75,7 @@ class LivenessPeer {
   Lease lease_;
   SilenceTimer silence_;
   HeartbeatSchedule heartbeats_;
+  TrainMeter trains_;
   RouterLag lag_;
   Duration max_peer_grace_{};
   std::vector<std::uint32_t> ages_;  // Of the keepalive that is begun, like `tags_`.

@@ -11,6 +11,19 @@ class MeasuredDelay : public Scenario {
   static TunnelSpec make_bounded_spec(const std::string& tail_end) {
     return {.tail_end = tail_end, .bandwidth_mbps = 1, .constraints = {.max_delay = 10ms}};
   }
+
+  void start_link_with_many_tunnels(const LinkConditions& conditions) {
+    constexpr int kTunnelCount = 10'000;
+    start_network({{.name = "ab", .capacity_mbps = kTunnelCount}});
+    get_network().set_link_conditions("ab", conditions);
+    for (int index = 1; index <= kTunnelCount; ++index) {
+      submit_put("a/t" + std::to_string(index), {.tail_end = "b", .bandwidth_mbps = 1});
+      if (index % 500 == 0) {
+        get_network().wait_for_replies();
+      }
+    }
+    run_for(5s);
+  }
 };
 
 TEST_F(MeasuredDelay, BoundIsRefusedUntilTheLinkIsShortAgain) {
@@ -44,6 +57,23 @@ TEST_F(MeasuredDelay, OnlyATunnelWhoseBoundBreaksMovesAndIsNeverDown) {
   EXPECT_THAT(get_path("a/bulk"), ElementsAre("ab", "bd"));
 }
 
+TEST_F(MeasuredDelay, LongerPathOfManyTunnelsIsAdvertisedAndExpiresNoEvidence) {
+  start_link_with_many_tunnels({});
+  get_network().set_link_conditions("ab", {.queueing_delay = 120ms});
+  run_for(17s);
+
+  EXPECT_GE(get_link("ab").measured_delay, 120ms);
+  EXPECT_EQ(get_status("b").counters.at("relayed_links"), 1);
+}
+
+TEST_F(MeasuredDelay, AgesOnTheStreamHideNoDelay) {
+  start_link_with_many_tunnels({.datagram_loss = 1});
+  get_network().set_link_conditions("ab", {.queueing_delay = 60ms, .datagram_loss = 1});
+  run_for(35s);  // The plans after one end's record can restart the other end's measurement.
+
+  EXPECT_GE(get_link("ab").measured_delay, 60ms);
+}
+
 TEST_F(MeasuredDelay, LowRateIsNoDelayButDoesNotHideOne) {
   start_network({{"ab"}, {"ac"}});
   for (const auto& [link, conditions] : std::map<std::string, LinkConditions>{
@@ -56,6 +86,23 @@ TEST_F(MeasuredDelay, LowRateIsNoDelayButDoesNotHideOne) {
 
   EXPECT_EQ(get_link("ab").measured_delay, std::nullopt);
   EXPECT_GE(get_link("ac").measured_delay, 100ms);
+}
+
+TEST_F(MeasuredDelay, FallOfTheRateIsNoDelayButDoesNotHideOne) {
+  start_network({{"ab"}, {"ac"}, {"ad"}});
+  for (int index = 0; index < 150; ++index) {
+    submit_put("a/t" + std::to_string(index), {.tail_end = "c", .bandwidth_mbps = 1});
+  }
+  run_for(5s);
+  get_network().set_link_conditions("ab", {.rate_kbps = 64});
+  get_network().set_link_conditions("ac", {.rate_kbps = 128});
+  get_network().set_link_conditions("ad", {.queueing_delay = 50ms, .rate_kbps = 128});
+  run_for(60s);
+
+  EXPECT_EQ(get_link("ab").measured_delay, std::nullopt);
+  EXPECT_EQ(get_link("ac").measured_delay, std::nullopt);
+  EXPECT_THAT(get_link("ad").measured_delay,
+              testing::Optional(testing::AllOf(testing::Ge(50ms), testing::Le(60ms))));
 }
 
 // The jitter keeps the send window as small as that of a slow link.
