@@ -30,7 +30,6 @@ EXTENDED_TIMEOUT_S = 3600
 # `make test-known-issues-extended` runs these. They can take many minutes, or need what their docstring says.
 EXTENDED_SCRIPTS = {
     "churn_on_long_links_times_out_requests",
-    "congestion_relief_on_large_link_expires_evidence",
     "overload_collapses_network",
     "upgrade_leaves_tunnel_down_in_full_network",
     # Any change of the routers can alter the timing of a seed, and the search for another takes long.

@@ -47,6 +47,20 @@ def test_adjacency_outlasts_a_stall_of_the_event_loop_but_not_a_hang(create_lab,
         wait_until(lambda: lab.fetch("a", "status")["counters"]["adjacency_losses"] == 1, timeout_s=10)
 
 
+@pytest.mark.parametrize("router", ["b", "c"])
+def test_tunnel_reads_down_within_two_seconds_of_a_hang(create_lab, router):
+    lab = create_lab(make_topology([make_link("a", "b"), make_link("b", "c")]))
+    lab.add_tunnel("a", "t", "c", 10)
+    wait_until(lambda: lab.fetch("b", "status")["counters"]["relayed_links"] == 2)
+
+    for phase_s in (0.3, 0.37, 0.44):  # The loop hangs at different points of its sleep.
+        wait_until(lambda: lab.fetch("a", "tunnels/t")["state"] == "up")
+        time.sleep(phase_s)
+        with stall_main_thread(lab.get_router(router)["pid"]):
+            time.sleep(2)
+            assert lab.fetch("a", "tunnels/t")["state"] == "down"
+
+
 def test_thread_keeps_its_ticks_while_its_process_is_mostly_stopped(create_lab):
     lab = create_lab(make_topology([make_link("a", "b")]))
     process_id = lab.get_router("b")["pid"]

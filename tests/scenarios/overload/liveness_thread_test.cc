@@ -62,6 +62,24 @@ TEST_F(LivenessThreadTest, EvidenceCatchesUpAfterPausesOnASaturatedMachine) {
   EXPECT_EQ(get_down_count("a/t"), 0);
 }
 
+TEST_F(LivenessThreadTest, ListOfSeveralPartsOutlastsLateLoops) {
+  constexpr int kTunnelCount = 9000;
+  start_network(
+      {{.name = "ab", .capacity_mbps = kTunnelCount}, {.name = "bc", .capacity_mbps = kTunnelCount}});
+  for (int index = 1; index <= kTunnelCount; ++index) {
+    submit_put("a/t" + std::to_string(index), {.tail_end = "c", .bandwidth_mbps = 1});
+    if (index % 500 == 0) {
+      get_network().wait_for_replies();
+    }
+  }
+  run_for(2s);
+  ASSERT_EQ(get_counter("b", "relayed_links"), 2);
+  stall_loops("bc", 3s);
+  run_for(2900ms);
+  EXPECT_EQ(get_status("a").up_tunnel_count, kTunnelCount);
+  run_for(1s);
+}
+
 TEST_F(LivenessThreadTest, SlowLinkOutlastsALateLoop) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     start_network({{.name = "ab", .delay = 50ms}}, {}, {.seed = seed});
