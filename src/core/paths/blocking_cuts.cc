@@ -61,18 +61,19 @@ std::size_t BlockingCuts::record_cut(const BandwidthView& view, const PathQuery&
   const std::size_t beyond_count =
       mark_reached_nodes(graph, query.destination, cut.is_beyond, [&](EdgeIndex index) {
         const Edge& edge = graph.get_edge(index);
-        if (edge.is_usable && is_reached[edge.to]) {
+        if (edge.reverse != kNoEdge && (!edge.is_usable || is_reached[edge.to])) {
           cut.edges.push_back(edge.reverse);
         }
         return edge.is_usable && !is_reached[edge.to];
       });
+  std::erase_if(cut.edges, [&](EdgeIndex edge) { return cut.is_beyond[graph.get_edge(edge).from]; });
   cuts_.resize(std::min(cuts_.size(), kMaxBlockingCutCount - 1));
   cuts_.insert(cuts_.begin(), std::move(cut));
   return reached_count + beyond_count;
 }
 
 void BlockingCuts::drop_outdated_cuts(const Graph& graph) {
-  if (std::exchange(versions_, graph.get_versions()) != graph.get_versions()) {
+  if (std::exchange(structure_version_, graph.get_structure_version()) != graph.get_structure_version()) {
     cuts_.clear();
   }
 }

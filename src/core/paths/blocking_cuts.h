@@ -1,8 +1,8 @@
 // The cuts at which recent searches have failed. In a shortage, most searches of a head-end fail at the same
 // few cuts, and each would visit one whole side to learn that. See journal/machine-loss.md.
 //
-// A cut holds only topology. It blocks a query if that query rejects each of its edges now, so no change of
-// bandwidth invalidates it.
+// A cut holds only topology. It blocks a query if that query rejects each of its edges now, so only a change
+// of the graph's structure invalidates it.
 #pragma once
 
 #include <vector>
@@ -24,13 +24,13 @@ class BlockingCuts {
  private:
   struct Cut {
     std::vector<bool> is_beyond;   // By node.
-    std::vector<EdgeIndex> edges;  // All usable edges that enter those nodes.
+    std::vector<EdgeIndex> edges;  // All edges that enter those nodes, also the ones that are down.
   };
 
   void drop_outdated_cuts(const Graph& graph);
 
   std::vector<Cut> cuts_;  // The most recently used one is first.
-  GraphVersions versions_;
+  std::uint64_t structure_version_ = 0;
 };
 
 }  // namespace pomona

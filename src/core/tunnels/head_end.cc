@@ -69,7 +69,7 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& t
       ted_(ted),
       signaling_(signaling),
       table_(context, settings, ted),
-      diameter_(ted.get_graph(), table_.get_own_id(), context.budget),
+      diameter_(ted.get_graph(), table_.get_own_id(), context),
       part_(context, settings, ted, table_, diameter_),
       groups_(context, ted),
       queue_(part_),

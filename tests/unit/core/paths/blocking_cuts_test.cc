@@ -49,6 +49,17 @@ TEST_F(BlockingCutsTest, LinkThatReturnsEndsTheCut) {
   EXPECT_TRUE(has_path(100, 50));
 }
 
+TEST_F(BlockingCutsTest, LostLinkKeepsTheCut) {
+  ASSERT_FALSE(has_path(100, 50));
+  const std::uint64_t expansion_count = network.finder.get_expansion_count();
+
+  network.links[199].is_up = false;
+  network.update_graph();
+
+  EXPECT_FALSE(has_path(100, 50));
+  EXPECT_EQ(network.finder.get_expansion_count(), expansion_count);
+}
+
 TEST_F(BlockingCutsTest, FreedBandwidthOpensTheCut) {
   ASSERT_FALSE(has_path(60, 50));
 

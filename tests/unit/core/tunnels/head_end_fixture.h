@@ -51,7 +51,7 @@ class HeadEndFixture : public testing::Test, TransitRouter {
   Signaling signaling{context, settings, ledger, *this};
   RequestLog log{context, settings, {}};
   TunnelTable table{context, settings, ted};
-  NetworkDiameter diameter{ted.get_graph(), table.get_own_id(), context.budget};
+  NetworkDiameter diameter{ted.get_graph(), table.get_own_id(), context};
   HeadEndPart part{context, settings, ted, table, diameter};
   SetupQueue queue{part};
   ReviewQueue reviews;
