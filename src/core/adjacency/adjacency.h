@@ -44,7 +44,7 @@ class Adjacency {
   bool detect_duplicate_neighbor(const wire::Frame& frame, TimePoint now);
   // Requires a connection. See Lease::extend_term.
   void extend_lease(const wire::Lease& message, TimePoint now);
-  // Requires a connection. A peer of protocol version 3 sends an empty datagram when its event loop is late.
+  // Requires a connection. With protocol version 3, an empty datagram says that either end's loop is stalled.
   void handle_stall_notice(TimePoint arrival_time);
   // The arguments apply until the next tick.
   void handle_keepalive_tick(LeaseGrace grace = {}, bool is_overloaded = false);

@@ -38,9 +38,11 @@ void AdjacencyTable::reconfigure(const RouterSettings& settings) {
   links_.clear();
   std::ranges::transform(adjacencies_, std::back_inserter(links_), &Adjacency::get_link);
   keepalive_interval_ = get_lease_timers(settings.timers).keepalive_interval;
+  least_slack_ = kMaxHoldTime;
   for (const LinkSettings& link : settings.links) {
     const Timers timers = apply_link_timers(settings.timers, link.timers);
     keepalive_interval_ = std::min(keepalive_interval_, get_lease_timers(timers).keepalive_interval);
+    least_slack_ = std::min(least_slack_, timers.hold_time - timers.keepalive_interval);
   }
   // A random phase keeps the routers of one machine from ticking together.
   next_tick_ = std::min(next_tick_, context_.now.monotonic + context_.draw_jitter(keepalive_interval_));
@@ -161,6 +163,7 @@ void AdjacencyTable::set_thread_lease(Adjacency& adjacency, const ThreadLease& l
 }
 
 void AdjacencyTable::handle_adjacency_up(Adjacency& adjacency) {
+  needs_stall_notices_ |= adjacency.get_protocol_version() == wire::PROTOCOL_VERSION_0_3;
   if (adjacency.get_retained()) {
     adjacency.set_retained(std::nullopt);
     changes_.push_back({.link = adjacency.get_link(), .is_up = true, .is_restart = true});
@@ -239,9 +242,11 @@ bool AdjacencyTable::run_timers(bool may_advance, UnixTime database_change_time)
   const bool is_changing = std::exchange(database_change_time_, database_change_time) != database_change_time;
   digest_exchange_end_ = is_changing ? context_.now.monotonic + kDigestExchangeTime : digest_exchange_end_;
   const bool needs_digests = context_.now.monotonic < digest_exchange_end_;
+  needs_stall_notices_ = false;
   for (Adjacency& adjacency : adjacencies_) {
     const bool may_skip = !needs_digests && adjacency.may_skip_keepalive(context_.now.monotonic);
     adjacency.handle_keepalive_tick(grace, context_.overload.is_batching());
+    needs_stall_notices_ |= adjacency.get_protocol_version() == wire::PROTOCOL_VERSION_0_3;
     if (may_skip) {
       adjacency.skip_keepalive();
     }
@@ -256,6 +261,12 @@ TimePoint AdjacencyTable::get_next_deadline() const {
     deadline = std::min(deadline, adjacency.get_next_deadline());
   }
   return deadline;
+}
+
+// The notice has two thirds of the slack to arrive. A late router has announced more slack, and needs fewer.
+Duration AdjacencyTable::get_stall_timeout() const {
+  constexpr Duration kDefaultSlack = Timers{}.hold_time - Timers{}.keepalive_interval;
+  return std::clamp(kDefaultSlack, least_slack_, least_slack_ + lag_.get_grace() / 2) / 3;
 }
 
 std::vector<AdjacencyChange> AdjacencyTable::take_changes() {

@@ -42,6 +42,10 @@ class AdjacencyTable {
   // After a new `database_change_time`, the next ticks send keepalives on every link.
   bool run_timers(bool may_advance = false, UnixTime database_change_time = {});
   [[nodiscard]] TimePoint get_next_deadline() const;
+  // See Router::get_stall_timeout.
+  [[nodiscard]] Duration get_stall_timeout() const;
+  // Whether a link has had protocol version 3 since the last tick.
+  [[nodiscard]] bool needs_stall_notices() const { return needs_stall_notices_; }
 
   std::vector<AdjacencyChange> take_changes();
   // Returns whether the measured delay of any link has changed since the last call.
@@ -72,10 +76,12 @@ class AdjacencyTable {
   Context& context_;
   std::uint64_t boot_id_ = 0;  // The nonce of this process's first connection.
   Duration keepalive_interval_{};
+  Duration least_slack_{};              // Of any link: its hold time less its keepalive interval.
   std::vector<Adjacency> adjacencies_;  // In the order of the settings.
   std::vector<LinkId> links_;           // The same order. Searching these touches one cache line.
   std::vector<AdjacencyChange> changes_;
   bool has_delay_change_ = false;
+  bool needs_stall_notices_ = false;
   TimePoint next_tick_ = kNever;
   UnixTime database_change_time_;  // At the last tick.
   TimePoint digest_exchange_end_;

@@ -225,6 +225,11 @@ StatusView Router::get_status() {
   return status;
 }
 
+std::optional<Duration> Router::get_stall_timeout() const {
+  const AdjacencyTable& adjacencies = modules_->link_state.get_adjacencies();
+  return adjacencies.needs_stall_notices() ? std::optional(adjacencies.get_stall_timeout()) : std::nullopt;
+}
+
 LivenessChannel& Router::enable_liveness_thread() {
   return modules_->liveness.enable_thread();
 }

@@ -110,6 +110,10 @@ class Router {
   [[nodiscard]] TimePoint get_last_failure_time() const;
   // When a failure last began an outage of an own tunnel.
   [[nodiscard]] TimePoint get_last_outage_time() const;
+  // A host that is this late for Output::read_deadline sends an empty datagram on each link of protocol
+  // version
+  // 3. Returns nullopt if there is none. See docs/protocol/keepalives.md#stall-notices.
+  [[nodiscard]] std::optional<Duration> get_stall_timeout() const;
   // Precedes the first slice. The host runs a LivenessAgent on the result, which lives as long as the router.
   [[nodiscard]] LivenessChannel& enable_liveness_thread();
   [[nodiscard]] const RouterSettings& get_settings() const;

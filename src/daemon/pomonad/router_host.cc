@@ -109,6 +109,7 @@ void RouterHost::begin_slice() {
     }
   }
   router_.begin_slice(now);
+  slice_start_ = now.monotonic;
   for (const StreamEvent& event : events) {
     if (const auto* link = std::get_if<LinkId>(&event.stream)) {
       deliver_link_event(*link, event);
@@ -183,6 +184,7 @@ void RouterHost::finish_slice() {
   const UnixTime end_time = read_wall_clock();
   // Frames go first: everything below then runs during their propagation delay.
   send_frames(output);
+  transport_.set_keepalive_deadline(std::max(read_deadline_, slice_start_), router_.get_stall_timeout());
   if (output.has_new_replica_names) {
     transport_.select_replicas(router_.get_replica_names());
   }

@@ -84,6 +84,7 @@ class RouterHost {
   LivenessThread liveness_;
   TimePoint next_deadline_{};
   TimePoint read_deadline_{};
+  TimePoint slice_start_;
   TimePoint batching_end_;
   bool is_shedding_load_ = false;
   bool is_repairing_ = false;

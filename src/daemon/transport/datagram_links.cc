@@ -11,6 +11,10 @@ static_assert(kDatagramEnvelopeBytes + kMaxLinkDatagramBytes <= kMaxDatagramByte
 
 // The keepalives of more links could overflow the socket between two ticks.
 constexpr std::size_t kMaxDeferredLinkCount = 32;
+// With one more list of ages, a stall notice is still within the peer's replay window.
+constexpr std::uint8_t kMaxNoticeAge = 24;
+// A stall that ends sooner after its notice leaves a lease enough time.
+constexpr Duration kLongStallTime = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -58,6 +62,7 @@ void DatagramLinks::add_connection(LinkId link, Connection& connection) {
                     .is_dialed = is_dialed,
                     .sealer = DatagramSealer(make_source(!is_dialed)),
                     .opener = DatagramOpener(make_source(is_dialed))});
+  are_notices_valid_ = false;
   update_watch();
 }
 
@@ -70,6 +75,7 @@ void DatagramLinks::remove_connection(const Connection& connection) {
       link->liveness_path->is_closed = true;
     }
     links_.erase(link);
+    are_notices_valid_ = false;
     update_watch();
   }
 }
@@ -103,11 +109,15 @@ void DatagramLinks::queue_datagram(LinkId link, std::string_view payload, TimePo
     return;
   }
   if (entry->is_local) {
-    batch_.seal_datagram(entry->sealer, entry->target,
-                         {static_cast<std::uint64_t>(due_time.time_since_epoch().count()), payload});
+    seal_datagram(*entry, {static_cast<std::uint64_t>(due_time.time_since_epoch().count()), payload});
   } else {
     outgoing_.push_back({link, due_time, std::string(payload)});
   }
+}
+
+void DatagramLinks::seal_datagram(Link& link, const DatagramContent& content) {
+  batch_.seal_datagram(link.sealer, link.target, content);
+  are_notices_valid_ &= ++link.notice_age < kMaxNoticeAge;
 }
 
 void DatagramLinks::flush_datagrams(TimePoint now) {
@@ -117,7 +127,7 @@ void DatagramLinks::flush_datagrams(TimePoint now) {
   }
   for (const HeldDatagram& datagram : outgoing_) {
     if (Link& link = *find_link(datagram.link); datagram.due_time <= now && link.connection->is_passing()) {
-      batch_.seal_datagram(link.sealer, link.target, {.payload = datagram.payload});
+      seal_datagram(link, {.payload = datagram.payload});
     }
   }
   std::erase_if(outgoing_, [now](const HeldDatagram& datagram) { return datagram.due_time <= now; });
@@ -129,7 +139,44 @@ TimePoint DatagramLinks::get_next_deadline() const {
                            : std::ranges::min_element(outgoing_, {}, &HeldDatagram::due_time)->due_time;
 }
 
+void DatagramLinks::update_stall_notices() {
+  if (!announcer_ || (std::exchange(are_notices_valid_, true) && !announcer_->has_sent_notices())) {
+    return;
+  }
+  std::vector<StallNotice> notices;
+  for (Link& link : links_) {
+    link.notice_age = 0;
+    if (!link.liveness_path && link.target.peer_address.length != 0 && link.connection->is_passing()) {
+      notices.push_back({.target = link.target, .emulated_delay = link.connection->get_emulated_delay()});
+      link.sealer.seal_datagram({}, notices.back().bytes);
+    }
+  }
+  announcer_->set_notices(std::move(notices));
+}
+
+void DatagramLinks::set_keepalive_deadline(TimePoint time, std::optional<Duration> timeout) {
+  if (!timeout) {
+    announcer_.reset();
+    return;
+  }
+  if (!announcer_) {
+    announcer_.emplace();
+    are_notices_valid_ = false;
+  }
+  announcer_->set_deadline(time, *timeout);
+  update_stall_notices();
+}
+
 void DatagramLinks::read_datagrams() {
+  // The neighbors wait, but have had no recent frame to echo. So this end's leases must wait too.
+  if (const TimePoint time = announcer_ ? announcer_->take_send_time() : kNever;
+      time != kNever && time + kLongStallTime <= read_monotonic_clock()) {
+    for (const Link& link : links_) {
+      if (!link.liveness_path) {
+        report_datagram(link, {}, time);
+      }
+    }
+  }
   if (!incoming_.empty()) {
     const TimePoint now = read_monotonic_clock();
     for (HeldDatagram& datagram : incoming_) {
@@ -164,6 +211,7 @@ void DatagramLinks::handle_datagram(std::span<unsigned char> datagram, const Dat
   }
   ++environment_.counters.frames_received;
   if (!link->is_dialed && link->opener.get_highest_sequence() > old_sequence) {
+    are_notices_valid_ &= link->target.peer_address.length != 0;
     link->target.peer_address = source;
   }
   const TimePoint due_time = content->due_time_us == 0 ? now : TimePoint(Duration(content->due_time_us));
@@ -196,6 +244,7 @@ std::shared_ptr<LivenessPath> DatagramLinks::open_liveness_path(LinkId link, Liv
       std::make_shared<LivenessPath>(session, entry->is_dialed, entry->connection->is_local(), target,
                                      DatagramSealer(make_source(!entry->is_dialed), kFirstLivenessSequence),
                                      DatagramOpener(make_source(entry->is_dialed), kFirstLivenessSequence));
+  are_notices_valid_ = false;
   return entry->liveness_path;
 }
 

@@ -9,6 +9,7 @@
 
 #include "daemon/transport/connection.h"
 #include "daemon/transport/liveness_path.h"
+#include "daemon/transport/stall_announcer.h"
 
 namespace pomona {
 
@@ -35,10 +36,18 @@ class DatagramLinks {
   void queue_datagram(LinkId link, std::string_view payload, TimePoint now);
   // Sends the queued datagrams that are due.
   void flush_datagrams(TimePoint now);
-  // Reports the datagrams that have arrived.
+  // Reports the datagrams that have arrived. After a long stall, each link also reports its own notice.
   void read_datagrams();
   // When flush_datagrams next has a datagram to send, or kNever.
   [[nodiscard]] TimePoint get_next_deadline() const;
+
+  // Unless this is called again, each link without a liveness path gets an empty datagram `timeout` after
+  // `time`. The StallAnnouncer and its thread exist only while there is a `timeout`.
+  void set_keepalive_deadline(TimePoint time, std::optional<Duration> timeout);
+  // The emulation has changed for a link.
+  void invalidate_stall_notices() { are_notices_valid_ = false; }
+  // Seals new notices if the last ones are sent or invalid.
+  void update_stall_notices();
 
   // Returns nullptr unless `link` has a connection without such a path. So its keys get only one counter.
   std::shared_ptr<LivenessPath> open_liveness_path(LinkId link, LivenessSessionId session);
@@ -69,7 +78,8 @@ class DatagramLinks {
     Socket* socket = nullptr;
     DatagramTarget target;
     bool is_dialed = false;
-    bool is_local = false;  // As of the last datagram.
+    bool is_local = false;        // As of the last datagram.
+    std::uint8_t notice_age = 0;  // The datagrams that were sealed after the stall notice.
     DatagramSealer sealer;
     DatagramOpener opener;
     std::shared_ptr<LivenessPath> liveness_path;
@@ -84,6 +94,7 @@ class DatagramLinks {
 
   Link* find_link(LinkId id);
   Socket& choose_dialer_socket(const SocketAddress& own_address);
+  void seal_datagram(Link& link, const DatagramContent& content);
   void handle_datagram(std::span<unsigned char> datagram, const DatagramAddress& source, TimePoint now);
   void report_datagram(const Link& link, std::string payload, TimePoint arrival_time);
   void update_watch();
@@ -96,6 +107,8 @@ class DatagramLinks {
   std::vector<HeldDatagram> outgoing_;  // To other machines.
   std::vector<HeldDatagram> incoming_;  // From this machine.
   DatagramBatch batch_;
+  bool are_notices_valid_ = false;
+  std::optional<StallAnnouncer> announcer_;  // It uses `sockets_`, so it ends first.
 };
 
 }  // namespace pomona

@@ -137,6 +137,7 @@ void Transport::apply_emulation_state(LinkId link, EmulationState state, TimePoi
       connection->set_emulation(stream.emulated_delay, state);
     }
   }
+  datagrams_.invalidate_stall_notices();
   update_liveness_path(link);
   if (state != EmulationState::kUp) {
     restart_datagrams_.handle_cut(link);
@@ -190,6 +191,7 @@ void Transport::queue_frame(const StreamId& stream, std::string_view frame) {
 
 void Transport::flush_frames() {
   apply_due_emulation_states();
+  datagrams_.update_stall_notices();
   if (unflushed_connections_.empty()) {
     return;
   }

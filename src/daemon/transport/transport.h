@@ -92,6 +92,12 @@ class Transport : private Connection::Listener {
   void set_next_address(const StreamId& id, const SocketAddress& address);
   [[nodiscard]] int get_datagram_socket() const { return datagrams_.get_socket(); }
 
+  // The router next sends keepalives at `time`, and the neighbors get a stall notice if those are
+  // `stall_timeout` late. Call it after the keepalives of a slice have left.
+  void set_keepalive_deadline(TimePoint time, std::optional<Duration> stall_timeout) {
+    datagrams_.set_keepalive_deadline(time, stall_timeout);
+  }
+
   // Extends the timeout of each later handshake.
   void set_handshake_grace(Duration grace) { handshake_grace_ = grace; }
   // Dials one connection at most, if that is due.

@@ -50,7 +50,8 @@ class Keepalives : public Scenario {
     run_for(3s);
   }
 
-  // Only routers of that version send the notice. It follows the next keepalive on the link ab.
+  // The simulator has no thread that announces stalls, so the notice follows the next keepalive on the link
+  // ab.
   void announce_stall(const std::string& sender) {
     bool has_sent_notice = false;
     get_network().set_output_hook([&](const std::string& router, Output& output) {

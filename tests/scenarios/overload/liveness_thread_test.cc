@@ -220,6 +220,14 @@ TEST_F(LivenessThreadTest, EvidenceCrossesARouterOfProtocolVersion3) {
   add_tunnel("a/t", {.tail_end = "g", .bandwidth_mbps = 100});
   EXPECT_EQ(get_counter("c", "relayed_links"), 1);
   EXPECT_EQ(get_counter("d", "relayed_links"), 0);
+  std::string announcing_routers;
+  for (const char name : std::string("abcdefg")) {
+    get_simulator().post_input({name}, [&announcing_routers, name](Router& router) {
+      announcing_routers.append(router.get_stall_timeout() ? 1 : 0, name);
+    });
+    run_for(10ms);
+  }
+  EXPECT_EQ(announcing_routers, "cde");
   stall_loops("bfg", 4s);
   run_for(20s);
   EXPECT_EQ(get_down_count("a/t"), 0);

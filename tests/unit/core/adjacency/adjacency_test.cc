@@ -211,6 +211,20 @@ TEST_F(AdjacencyTest, AcceptsOverlappingVersionRange) {
   EXPECT_EQ(near_end.get_protocol_version(), kMaxProtocolVersion);
 }
 
+TEST(AdjacencyTableTest, StallTimeoutFollowsTheLeastSlackAndTheLag) {
+  Context context;
+  const LinkTimers short_timers{.keepalive_interval_ms = 20, .hold_time_ms = 80};
+  AdjacencyTable table(context, {.name = "a",
+                                 .links = {{.name = "ab", .neighbor = "b"},
+                                           {.name = "ac", .neighbor = "c", .timers = short_timers}}});
+  EXPECT_EQ(table.get_stall_timeout(), 20ms);
+
+  context.now.monotonic = table.get_next_deadline() + 100ms;
+  table.expire_leases();
+
+  EXPECT_EQ(table.get_stall_timeout(), 200ms);
+}
+
 TEST_F(AdjacencyTest, IncompatiblePeerStillGetsTheHello) {
   Context context;
   AdjacencyTable table(context, {.name = "a", .links = {{.name = "ab", .neighbor = "b"}}});

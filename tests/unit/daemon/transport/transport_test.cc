@@ -392,6 +392,52 @@ TEST_F(RemoteLink, DatagramWakesItsReceiver) {
   EXPECT_THAT(b.events, ElementsAre("datagram: keepalive"));
 }
 
+TEST_F(RemoteLink, StalledEventLoopSendsOneNoticeUnlessTheLinkIsCut) {
+  connect_hosts();
+  for (const EmulationState state : {EmulationState::kUp, EmulationState::kUp, EmulationState::kSilent}) {
+    a.transport->set_keepalive_deadline(read_monotonic_clock() + 1h, 10ms);
+    for (int count = 0; count < 100; ++count) {  // More than the replay window.
+      a.send_datagram(link, "keepalive");
+    }
+    run_for(20ms);
+    b.events.clear();
+    a.transport->set_emulation_state(link, state);
+    a.transport->set_keepalive_deadline(read_monotonic_clock(), 10ms);
+    a.is_stalled = true;
+    const bool is_up = state == EmulationState::kUp;
+    run_until([&] { return !is_up || !b.events.empty(); });
+    run_for(100ms);
+    a.is_stalled = false;
+
+    EXPECT_EQ(b.events, std::vector<std::string>(is_up ? 1 : 0, "datagram: "));
+  }
+  EXPECT_EQ(b.transport->get_counters().datagrams_rejected, 0);
+}
+
+TEST_F(RemoteLink, LongStallReportsItsNoticeToItsOwnRouter) {
+  connect_hosts();
+  a.transport->set_keepalive_deadline(read_monotonic_clock(), 10ms);
+  a.is_stalled = true;
+  ASSERT_TRUE(run_until([&] { return !b.events.empty(); }));
+  run_for(300ms);
+
+  a.transport->read_datagrams();
+  a.run_once();
+
+  EXPECT_THAT(a.events, ElementsAre("datagram: "));
+}
+
+TEST_F(RemoteLink, LinkWithALivenessPathGetsNoStallNotice) {
+  connect_hosts();
+  a.transport->set_keepalive_deadline(read_monotonic_clock() + 1h, 10ms);
+  const auto path = a.transport->open_liveness_path(link, LivenessSessionId{1});
+  a.transport->flush_frames();
+  a.transport->set_keepalive_deadline(read_monotonic_clock(), 10ms);
+  run_for(100ms);
+
+  EXPECT_EQ(b.events.size(), 0);
+}
+
 TEST_F(RemoteLink, OnlyOneLivenessPathGetsTheKeysOfAConnection) {
   connect_hosts();
   const auto seal_first_datagram = [](LivenessPath& path) {
