@@ -117,6 +117,10 @@ void LinkState::set_withdrawal_delay(Duration delay) {
   modules_->originator.set_withdrawal_delay(delay);
 }
 
+void LinkState::set_contention_end_time(TimePoint time) {
+  modules_->originator.set_contention_end_time(time);
+}
+
 void LinkState::set_needed_bandwidth(Mbps needed_mbps) {
   modules_->originator.set_needed_bandwidth(needed_mbps);
 }

@@ -54,6 +54,8 @@ class LinkState {
   void set_withdrawal_delay(Duration delay);
   // The bandwidth of the largest down tunnel that has found no path, or 0. run_flooding_timers must follow.
   void set_needed_bandwidth(Mbps needed_mbps);
+  // Until `time`, scarcity reports replace the urgent bandwidth records.
+  void set_contention_end_time(TimePoint time);
   // A value that `source` returns has changed. This only sets a flag.
   void handle_bandwidth_changed();
 

@@ -107,6 +107,11 @@ void Originator::run_timers() {
       is_replacement_due(RecordKind::kTopology)) {
     update_topology();
   }
+  // During contention a record is outdated before it arrives, and takes CPU time from the setups.
+  if (now >= bandwidth_check_at_ && now < contention_end_time_) {
+    bandwidth_check_at_ =
+        std::min(get_next_tick(context_.now, get_round_interval(timers_)), get_due_time(Urgency::kOrdinary));
+  }
   if (now >= bandwidth_check_at_) {
     check_bandwidth();
   }

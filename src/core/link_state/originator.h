@@ -32,6 +32,7 @@ class Originator {
   void handle_bandwidth_changed() { has_unchecked_bandwidth_ = true; }
   // The bandwidth of the largest down tunnel that has found no path, or 0.
   void set_needed_bandwidth(Mbps needed_mbps);
+  void set_contention_end_time(TimePoint time) { contention_end_time_ = time; }
   // The network holds `version` of an own record, which is newer than the database's.
   void handle_conflicting_version(RecordKind kind, const RecordVersion& version);
 
@@ -88,7 +89,8 @@ class Originator {
 
   bool has_unchecked_bandwidth_ = false;
   bool has_change_since_postponement_ = false;
-  Instant bandwidth_changed_at_;           // The first change since the last check.
+  Instant bandwidth_changed_at_;  // The first change since the last check.
+  TimePoint contention_end_time_ = TimePoint::min();
   TimePoint bandwidth_check_at_ = kNever;  // The next round, at which the changes are classified.
   TimePoint bandwidth_due_at_ = kNever;
   TimePoint unadvertised_since_ = kNever;  // The first change that the record lacks, once it is checked.

@@ -133,6 +133,7 @@ void Router::Modules::propagate_ledger_changes() {
   for (const LinkId link : signaling.take_refusing_links()) {
     reports.handle_refusal(ledger.get_link(link));
   }
+  link_state.set_contention_end_time(ted.get_contention_end_time());
   const std::vector<LinkId> changed_links = ledger.take_changed_links();
   for (const LinkId link : changed_links) {
     congestion.handle_link_changed(link);

@@ -230,6 +230,21 @@ TEST_F(RingTest, NearlyFullLinkIsAdvertisedBeforePacingTick) {
   EXPECT_EQ(get_seen_free_mbps(network, 4, 2, get_test_link(2)), kTestCapacityMbps);
 }
 
+TEST_F(RingTest, NearlyFullLinkWaitsForEndOfContentionOrPacingTick) {
+  network.run_for(1s - network.get_time().time_since_epoch() % 1s + 10ms);
+  network.get_link_state(1).set_contention_end_time(network.get_time() + 500ms);
+  network.get_link_state(2).set_contention_end_time(kNever);
+  network.set_free_bandwidth(1, get_test_link(1), 100);
+  network.set_free_bandwidth(2, get_test_link(2), 100);
+  network.run_for(400ms);
+  EXPECT_EQ(get_seen_free_mbps(network, 4, 1, get_test_link(1)), kTestCapacityMbps);
+  network.run_for(400ms);
+  EXPECT_EQ(get_seen_free_mbps(network, 4, 1, get_test_link(1)), 100);
+  EXPECT_EQ(get_seen_free_mbps(network, 4, 2, get_test_link(2)), kTestCapacityMbps);
+  network.run_for(400ms);
+  EXPECT_EQ(get_seen_free_mbps(network, 4, 2, get_test_link(2)), 100);
+}
+
 TEST_F(RingTest, BandwidthChangeLeavesRouteChangeTime) {
   const UnixTime routes_changed = network.get_status(4).routes_changed;
   network.set_free_bandwidth(1, get_test_link(1), 100);
