@@ -7,13 +7,11 @@ namespace pomona {
 void Reoptimizer::export_state(wire::HandoverReoptimization& encoded) const {
   encoded.set_unvisited_count(unvisited_count_);
   encoded.set_last_visited_tunnel(to_integer(last_visited_));
-  encoded.set_is_pass_cancellable(is_pass_cancellable_);
   encoded.set_is_pass_after_penalty(is_pass_after_penalty_);
   encoded.set_first_trigger_time(encode_time(first_trigger_time_));
   encoded.set_last_trigger_time(encode_time(last_trigger_time_));
   encoded.set_next_step_time(encode_time(next_step_time_));
   encoded.set_penalty_retry_time(encode_time(penalty_retry_time_));
-  encoded.set_overload_retry_time(encode_time(overload_retry_time_));
   for (const auto& [time, tunnel] : restored_tunnels_) {
     encoded.add_restored_tunnels(to_integer(tunnel));
     encoded.add_restoration_times(encode_time(time));
@@ -25,13 +23,11 @@ void Reoptimizer::export_state(wire::HandoverReoptimization& encoded) const {
 void Reoptimizer::import_state(const wire::HandoverReoptimization& encoded) {
   scheduled_visit_count_ = unvisited_count_ = encoded.unvisited_count();
   last_visited_ = TunnelId{encoded.last_visited_tunnel()};
-  is_pass_cancellable_ = encoded.is_pass_cancellable();
   is_pass_after_penalty_ = encoded.is_pass_after_penalty();
   first_trigger_time_ = decode_time(encoded.first_trigger_time());
   last_trigger_time_ = decode_time(encoded.last_trigger_time());
   next_step_time_ = decode_time(encoded.next_step_time());
   penalty_retry_time_ = decode_time(encoded.penalty_retry_time());
-  overload_retry_time_ = decode_time(encoded.overload_retry_time());
   for (int index = 0; index < encoded.restored_tunnels_size(); ++index) {
     restored_tunnels_.emplace_back(decode_time(encoded.restoration_times().at(index)),
                                    TunnelId{encoded.restored_tunnels(index)});

@@ -26,8 +26,6 @@ constexpr std::size_t kCleanupStepCount = 12;
 // mean bandwidth of its step needs that many times the gain, up to the maximum. See journal/machine-loss.md.
 constexpr Mbps kMinCleanupGainPercent = 5;
 constexpr Mbps kMaxCleanupGainPercent = 25;
-// A pass that a sustained overload has suspended resumes this long after the overload's last late slice.
-constexpr Duration kOverloadRetryDelay = std::chrono::seconds(20);
 // Above this congestion_move_penalty, a tunnel does not return to a shorter path.
 constexpr double kMaxReoptimizationPenalty = 2.5;
 constexpr Duration kMinPenaltyRetryInterval = DecayingPenalty::kHalfLife / 5;
@@ -54,10 +52,8 @@ void Reoptimizer::fill_status(StatusView& status) const {
 
 void Reoptimizer::handle_graph_changes(const GraphChanges& changes) {
   if (changes.has_external_trigger()) {
-    // An operator expects the moves that follow an undrain, a reconfiguration or a lower load.
-    const bool is_cancellable =
-        !changes.has_cleared_drain && !changes.has_attribute_change && changes.relieved_edges.empty();
-    extend_pass(is_cancellable, /*is_penalty_end=*/is_cancellable && changes.gained_edges.empty());
+    extend_pass(/*is_penalty_end=*/!changes.has_cleared_drain && !changes.has_attribute_change &&
+                changes.relieved_edges.empty() && changes.gained_edges.empty());
   }
   if (!changes.gained_edges.empty() && is_in_pass()) {
     hold_down_.hold_moves(first_trigger_time_);
@@ -72,9 +68,8 @@ void Reoptimizer::handle_graph_changes(const GraphChanges& changes) {
 }
 
 // A trigger during a pass extends it by one full cycle from where it stands.
-void Reoptimizer::extend_pass(bool is_cancellable, bool is_penalty_end) {
+void Reoptimizer::extend_pass(bool is_penalty_end) {
   is_pass_after_penalty_ = is_penalty_end && (is_pass_after_penalty_ || unvisited_count_ == 0);
-  is_pass_cancellable_ = is_cancellable && (is_pass_cancellable_ || unvisited_count_ == 0);
   last_trigger_time_ = get_now();
   if (unvisited_count_ == 0 && !table_.get_all().empty()) {
     first_trigger_time_ = get_now();
@@ -93,14 +88,7 @@ bool Reoptimizer::has_pending_work() const {
 void Reoptimizer::run_due_work() {
   if (penalty_retry_time_ <= get_now()) {
     penalty_retry_time_ = kNever;
-    extend_pass(/*is_cancellable=*/false, /*is_penalty_end=*/true);
-  }
-  if (overload_retry_time_ <= get_now()) {
-    const bool is_overloaded = context_.overload.is_sustained_after(get_now() - kOverloadRetryDelay);
-    overload_retry_time_ = is_overloaded ? get_now() + kOverloadRetryDelay : kNever;
-    if (!is_overloaded) {
-      extend_pass(/*is_cancellable=*/true, /*is_penalty_end=*/true);
-    }
+    extend_pass(/*is_penalty_end=*/true);
   }
   if (is_in_pass() && next_step_time_ <= get_now()) {
     continue_pass();
@@ -169,12 +157,6 @@ void Reoptimizer::continue_cleanup() {
 
 void Reoptimizer::continue_pass() {
   if (const std::optional<TimePoint> time = find_resume_time()) {
-    // Postponed passes would resume in every gap of the load, and keep the databases changing long after it.
-    if (is_pass_cancellable_ &&
-        context_.overload.is_sustained_after(last_trigger_time_ + kMaxReoptimizationDelay)) {
-      unvisited_count_ = 0;
-      overload_retry_time_ = get_now() + kOverloadRetryDelay;
-    }
     next_step_time_ = *time;
     return;
   }

@@ -16,15 +16,14 @@ class Reoptimizer : HeadEndPart {
       : HeadEndPart(part), setups_(setups), reviews_(reviews), hold_down_(hold_down), selector_(selector) {}
 
   void handle_graph_changes(const GraphChanges& changes);
-  void schedule_pass() { extend_pass(/*is_cancellable=*/false, /*is_penalty_end=*/false); }
+  void schedule_pass() { extend_pass(/*is_penalty_end=*/false); }
   // `tunnel` has a repaired or restored path, since its last one was lost at `loss_time`.
   void schedule_cleanup(const Tunnel& tunnel, TimePoint loss_time);
   // For an idle `tunnel` whose reoptimization_time has come.
   void start_move(Tunnel& tunnel);
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return std::min({is_in_pass() ? next_step_time_ : kNever, penalty_retry_time_, overload_retry_time_,
-                     get_cleanup_time()});
+    return std::min({is_in_pass() ? next_step_time_ : kNever, penalty_retry_time_, get_cleanup_time()});
   }
   // A pass that only the end of a penalty has started belongs to the wait for that timer, which can end at
   // any time in a quiet network. It counts once it is overdue. The moves that it starts always count.
@@ -37,8 +36,7 @@ class Reoptimizer : HeadEndPart {
 
  private:
   [[nodiscard]] bool is_in_pass() const { return unvisited_count_ > 0; }
-  // A sustained overload cancels a pass only if `is_cancellable` was true for all of its triggers.
-  void extend_pass(bool is_cancellable, bool is_penalty_end);
+  void extend_pass(bool is_penalty_end);
   [[nodiscard]] TimePoint get_cleanup_time() const {
     return restored_tunnels_.empty()
                ? kNever
@@ -56,14 +54,12 @@ class Reoptimizer : HeadEndPart {
   const PathSelector& selector_;
   std::size_t unvisited_count_ = 0;          // The tunnels that the pass has yet to visit.
   std::uint64_t scheduled_visit_count_ = 0;  // Of all passes so far.
-  bool is_pass_cancellable_ = false;
   bool is_pass_after_penalty_ = false;  // All of its triggers were ends of a link's or a tunnel's penalty.
   TunnelId last_visited_{};
   TimePoint first_trigger_time_;  // Of the pass.
   TimePoint last_trigger_time_;
   TimePoint next_step_time_;
-  TimePoint penalty_retry_time_ = kNever;   // The next pass for the tunnels that a penalty held back.
-  TimePoint overload_retry_time_ = kNever;  // For a pass that a sustained overload has cancelled.
+  TimePoint penalty_retry_time_ = kNever;  // The next pass for the tunnels that a penalty held back.
   std::deque<std::pair<TimePoint, TunnelId>> restored_tunnels_;  // Each with the time of its restoration.
   TimePoint cleanup_time_;
   std::size_t cleanup_step_size_ = 0;

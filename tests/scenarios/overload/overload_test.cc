@@ -163,7 +163,7 @@ TEST_F(OverloadTest, LateRenewalsExtendNoLeaseOfARouterThatRunsOnTime) {
   repair_link("ab");
 }
 
-TEST_F(OverloadTest, SustainedOverloadPostponesTheReoptimizationAfterARepairBeyondConvergence) {
+TEST_F(OverloadTest, ReoptimizationAfterARepairFollowsTheEndOfASustainedOverload) {
   start_network(make_diamond());
   cut_link("ab");
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
@@ -176,11 +176,10 @@ TEST_F(OverloadTest, SustainedOverloadPostponesTheReoptimizationAfterARepairBeyo
   }
   ASSERT_TRUE(get_link("ab").is_up);
   run_with_late_routers(10s);
-  EXPECT_FALSE(get_status("a").has_pending_moves);
-  run_for(10s);
   EXPECT_EQ(get_path("a/t"), detour);
-  run_for(35s);
+  run_for(5s);
   EXPECT_NE(get_path("a/t"), detour);
+  EXPECT_FALSE(get_status("a").has_pending_moves);
 }
 
 TEST_F(OverloadTest, ShortOverloadOnlyPostponesTheReoptimizationAfterARepair) {
