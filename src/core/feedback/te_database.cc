@@ -318,9 +318,13 @@ void TeDatabase::expire_feedback() {
     return entry.second.expiry <= now && expire_observation(entry.first, entry.second.scarcity);
   });
   const bool has_region_loss = has_independent_failures(graph_, srlg_index_, failures_, kMinRegionCauseCount);
-  const Duration lifetime = has_region_loss ? kRegionFailureLifetime : kFeedbackLifetime;
-  if (std::erase_if(failures_, [&](const LinkFailure& failure) { return failure.time + lifetime <= now; }) >
-      0) {
+  const auto has_expired = [&](const LinkFailure& failure) {
+    // A late router gets the records late too.
+    const Duration grace =
+        graph_.get_edge(failure.edge).is_usable ? context_.overload.get_timeout_grace() : Duration{};
+    return failure.time + (has_region_loss ? kRegionFailureLifetime + grace : kFeedbackLifetime) <= now;
+  };
+  if (std::erase_if(failures_, has_expired) > 0) {
     is_diagnosis_current_ = false;
     has_feedback_expired_ = true;
   }

@@ -15,6 +15,8 @@ constexpr std::uint32_t kMaxSearchCount = 16;
 // shorter route. See journal/region-loss.md.
 constexpr std::uint32_t kCostlySearchCount = 4;
 constexpr std::size_t kMaxBatchedHopCount = 16;
+// Around a lost region every bypass is long, so an exact search needs this many times the usual stretch.
+constexpr Mbps kRegionStretchFactor = 4;
 constexpr WorkUnits kSearchedRepairUnits = 4;
 // The searches may spend the budget of this many slices, about 3 ms. Each further slice would wait for a
 // core, and send its own frames over every link of the bypasses.
@@ -86,7 +88,7 @@ void BypassRouter::route_hop(Hop& hop, LinkId blocking_link) {
   RepairContext context = make_repair_context(hop);
   const std::optional<BrokenPath> path = resolve_path(hop, context.old_route);
   if (!path || !settings_.restoration.detours || detached.cause == DetachCause::kPrefixLost ||
-      context.search_count >= kMaxSearchCount) {
+      context.search_count >= kMaxSearchCount || is_overdue(hop, context)) {
     abandon_lsp(hop, std::nullopt);
     return;
   }
@@ -130,20 +132,29 @@ void BypassRouter::route_hop(Hop& hop, LinkId blocking_link) {
                path->edges.size() - bypass->merge_index, measure_repair(ted_, path->edges, *bypass));
 }
 
-// The tree leads every bypass to this router, however far the blocked one has strayed. So a tunnel searches
-// its whole path if its stretch, weighted by its bandwidth, exceeds the mean bandwidth. Around a lost region
-// nearly all do, and the shortest paths are those that are about to fill.
-bool BypassRouter::is_worth_exact_search(const Hop& hop, const RepairContext& context,
-                                         std::span<const EdgeIndex> repaired_path) const {
-  if (ted_.get_diagnosis().is_region_loss) {
+// Among late routers, a blocked repair can go on for seconds, long after its head-end has given the LSP up.
+// The age of its failure shows that: the database has it, and the TED no longer counts it as recent.
+bool BypassRouter::is_overdue(const Hop& hop, const RepairContext& context) const {
+  if (!context_.overload.is_batching() ||
+      hop.find_state<upstream::Detached>()->cause == DetachCause::kLinkFailure) {
     return false;
   }
+  const EdgeList edges = ted_.resolve_route(hop.path.head_end, context.old_route);
+  return edges.size() == context.old_route.size() && !ted_.get_graph().get_edge(edges.back()).is_usable &&
+         !ted_.has_failed(edges.back());
+}
+
+// The tree leads every bypass to this router, however far the blocked one has strayed. So a tunnel searches
+// its whole path if its stretch, weighted by its bandwidth, exceeds the mean bandwidth.
+bool BypassRouter::is_worth_exact_search(const Hop& hop, const RepairContext& context,
+                                         std::span<const EdgeIndex> repaired_path) const {
   const auto old_metric = static_cast<double>(
       ted_.measure_path(ted_.resolve_route(hop.path.head_end, context.old_route)).metric +
       ted_.get_finder().get_least_metric(ted_.get_graph().get_edge(repaired_path.back()).to));
   const double added_metric = static_cast<double>(ted_.measure_path(repaired_path).metric) - old_metric;
   return added_metric * static_cast<double>(hop.path.bandwidth_mbps * queued_count_) >
-         old_metric * static_cast<double>(queued_mbps_);
+         old_metric * static_cast<double>(queued_mbps_ *
+                                          (ted_.get_diagnosis().is_region_loss ? kRegionStretchFactor : 1));
 }
 
 // The prefix ends before any router that now lies downstream.

@@ -62,6 +62,7 @@ class BypassRouter {
   void update_incoming_edges();
   // `blocking_link` is the link that was full or down, if any.
   void route_hop(Hop& hop, LinkId blocking_link);
+  [[nodiscard]] bool is_overdue(const Hop& hop, const RepairContext& context) const;
   // Returns nullopt unless the TED knows the head-end and the links from `hop` on.
   [[nodiscard]] std::optional<BrokenPath> resolve_path(const Hop& hop, const Route& old_route) const;
   [[nodiscard]] std::optional<Bypass> search_exactly(const PathMessage& message, const BrokenPath& path);

@@ -6,6 +6,10 @@
 namespace pomona {
 namespace {
 
+// This many independent silent failures start a flood. No single conduit, router or site causes two.
+constexpr std::size_t kMinSilentCauseCount = 3;
+// Late routers keep passing on the failures of a flood for seconds, which must not start another one.
+constexpr Duration kFloodMemoryTime = std::chrono::seconds(10);
 // The failures that arrive within this time share the frames of a flood.
 constexpr Duration kFloodInterval = std::chrono::milliseconds(5);
 constexpr int kNotificationsPerWorkUnit = 2;
@@ -17,17 +21,18 @@ void FailureNotifier::handle_adjacency_down(LinkId link) {
   const EdgeIndex edge = ted_.get_graph().find_edge(ted_.get_own_node(), link);
   if (edge != kNoEdge && ted_.get_graph().get_edge(edge).is_usable) {
     ted_.record_failure(edge);
-    is_flooding_ ? flood_failure(edge, kNoLink) : forward_failure(edge, kNoNode);
+    is_flooding_ ? flood_failure(edge, kNoNode) : forward_failure(edge, kNoNode);
   }
 }
 
 void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link) {
   context_.budget.charge(frame.failures_size() / kNotificationsPerWorkUnit);
   if (is_flooding_) {
+    const NodeIndex sender = find_neighbor(arrival_link);
     for (const auto* notifications : {&frame.failures(), &frame.known_failures()}) {
       for (const wire::FailureNotification& notification : *notifications) {
         if (const EdgeIndex edge = find_failed_edge(notification); edge != kNoEdge) {
-          flood_failure(edge, arrival_link);
+          flood_failure(edge, sender);
         }
       }
     }
@@ -46,15 +51,12 @@ void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link
   for (const EdgeIndex edge : failed_edges) {
     ted_.record_failure(edge);
   }
-  const Graph& graph = ted_.get_graph();
   // The flood that RegionRepair is about to start carries them.
-  if (!forwarded_edges.empty() && frame.repair_feedback().silence_us() > 0 &&
-      has_independent_failures(graph, ted_.get_srlg_index(), ted_.get_failures(), kMinSilentCauseCount)) {
+  if (!forwarded_edges.empty() && frame.repair_feedback().silence_us() > 0 && has_failures_to_flood()) {
     forwarded_edges.clear();
   }
   for (const EdgeIndex edge : forwarded_edges) {
-    const EdgeIndex arrival_edge = graph.find_edge(ted_.get_own_node(), arrival_link);
-    forward_failure(edge, arrival_edge != kNoEdge ? graph.get_edge(arrival_edge).to : kNoNode);
+    forward_failure(edge, find_neighbor(arrival_link));
   }
   for (const wire::FailureNotification& notification : frame.known_failures()) {
     if (const EdgeIndex edge = find_failed_edge(notification); edge != kNoEdge) {
@@ -63,25 +65,40 @@ void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link
   }
 }
 
+bool FailureNotifier::has_failures_to_flood() {
+  const Graph& graph = ted_.get_graph();
+  if (context_.now.monotonic >= flood_time_ + kFloodMemoryTime) {
+    flooded_adjacency_ids_.clear();
+  }
+  std::vector<LinkFailure> failures;
+  std::ranges::copy_if(ted_.get_failures(), std::back_inserter(failures), [&](const LinkFailure& failure) {
+    const auto entry = flooded_adjacency_ids_.find(failure.edge);
+    const std::uint64_t adjacency_id = graph.get_details(failure.edge).adjacency_id;
+    // A record clears the ID.
+    return entry == flooded_adjacency_ids_.end() || (adjacency_id != 0 && entry->second != adjacency_id);
+  });
+  return has_independent_failures(graph, ted_.get_srlg_index(), failures, kMinSilentCauseCount);
+}
+
 void FailureNotifier::start_flooding() {
   is_flooding_ = true;
   flooded_adjacency_ids_.clear();
   const std::span<const LinkFailure> known_failures = ted_.get_failures();
   for (const LinkFailure& failure : std::vector(known_failures.begin(), known_failures.end())) {
-    flood_failure(failure.edge, kNoLink);
+    flood_failure(failure.edge, kNoNode);
     if (failure.has_both_reports) {
-      flood_failure(ted_.get_graph().get_edge(failure.edge).reverse, kNoLink);
+      flood_failure(ted_.get_graph().get_edge(failure.edge).reverse, kNoNode);
     }
   }
 }
 
-void FailureNotifier::flood_failure(EdgeIndex edge, LinkId arrival_link) {
+void FailureNotifier::flood_failure(EdgeIndex edge, NodeIndex sender) {
   const std::uint64_t adjacency_id = ted_.get_graph().get_details(edge).adjacency_id;
   if (std::exchange(flooded_adjacency_ids_[edge], adjacency_id) != adjacency_id) {
     ted_.record_failure(edge);
-    unflooded_failures_[edge].push_back(arrival_link);
+    unflooded_failures_[edge].push_back(sender);
   } else if (const auto entry = unflooded_failures_.find(edge); entry != unflooded_failures_.end()) {
-    entry->second.push_back(arrival_link);
+    entry->second.push_back(sender);
   }
 }
 
@@ -90,15 +107,18 @@ void FailureNotifier::run_due_work() {
     return;
   }
   flood_time_ = context_.now.monotonic + kFloodInterval;
-  const std::vector<LinkId> links = list_notified_links({}, [](NodeIndex /*neighbor*/) { return true; });
-  for (const auto& [edge, arrival_links] : std::exchange(unflooded_failures_, {})) {
-    if (!ted_.get_graph().get_edge(edge).is_usable) {
-      continue;
-    }
-    const wire::FailureNotification notification = make_notification(edge);
-    for (const LinkId link : links) {
-      if (std::ranges::count(arrival_links, link) == 0) {
-        pending_[link].push_back(notification);
+  const Graph& graph = ted_.get_graph();
+  const auto failures = std::exchange(unflooded_failures_, {});
+  for (const EdgeIndex own_edge : list_notified_edges({}, [](NodeIndex /*neighbor*/) { return true; })) {
+    absl::flat_hash_map<NodeIndex, bool> is_covered_by{{kNoNode, false}};
+    const auto has_notified_neighbor = [&](NodeIndex sender) {
+      const auto [entry, is_new] = is_covered_by.try_emplace(sender);
+      entry->second = is_new ? is_covered(graph.get_edge(own_edge).to, sender) : entry->second;
+      return entry->second;
+    };
+    for (const auto& [edge, senders] : failures) {
+      if (graph.get_edge(edge).is_usable && std::ranges::none_of(senders, has_notified_neighbor)) {
+        pending_[graph.get_details(own_edge).link].push_back(make_notification(edge));
       }
     }
   }
@@ -135,6 +155,11 @@ EdgeIndex FailureNotifier::find_failed_edge(const wire::FailureNotification& not
                  graph.get_details(edge).adjacency_id == notification.adjacency_id()
              ? edge
              : kNoEdge;
+}
+
+NodeIndex FailureNotifier::find_neighbor(LinkId link) const {
+  const EdgeIndex edge = ted_.get_graph().find_edge(ted_.get_own_node(), link);
+  return edge != kNoEdge ? ted_.get_graph().get_edge(edge).to : kNoNode;
 }
 
 wire::FailureNotification FailureNotifier::make_notification(EdgeIndex edge) const {
@@ -240,13 +265,13 @@ void FailureNotifier::forward_failure(EdgeIndex edge, NodeIndex sender) {
            (sender == kNoNode || !is_covered(neighbor, sender));
   };
   // After a silent cut, another link of the same conduit may only seem to be up.
-  for (const LinkId link : list_notified_links(graph.get_srlgs(edge), is_receiver)) {
-    pending_[link].push_back(make_notification(edge));
+  for (const EdgeIndex own_edge : list_notified_edges(graph.get_srlgs(edge), is_receiver)) {
+    pending_[graph.get_details(own_edge).link].push_back(make_notification(edge));
   }
 }
 
-std::vector<LinkId> FailureNotifier::list_notified_links(std::span<const GroupId> srlgs,
-                                                         const std::function<bool(NodeIndex)>& is_receiver) {
+EdgeList FailureNotifier::list_notified_edges(std::span<const GroupId> srlgs,
+                                              const std::function<bool(NodeIndex)>& is_receiver) {
   const Graph& graph = ted_.get_graph();
   SrlgIndex& index = ted_.get_srlg_index();
   const NodeIndex own_node = ted_.get_own_node();
@@ -256,7 +281,7 @@ std::vector<LinkId> FailureNotifier::list_notified_links(std::span<const GroupId
                      graph.get_edge(own_edge).delay_us);
   });
   std::vector<NodeIndex> notified;
-  std::vector<LinkId> links;
+  EdgeList edges;
   for (const EdgeIndex own_edge : own_edges) {
     const NodeIndex neighbor = graph.get_edge(own_edge).to;
     const auto shares_site = [&](NodeIndex node) { return index.share_site(node, neighbor); };
@@ -265,10 +290,10 @@ std::vector<LinkId> FailureNotifier::list_notified_links(std::span<const GroupId
     if (graph.get_edge(own_edge).is_usable && !is_notified && !ted_.has_failed(own_edge) &&
         is_receiver(neighbor)) {
       notified.push_back(neighbor);
-      links.push_back(graph.get_details(own_edge).link);
+      edges.push_back(own_edge);
     }
   }
-  return links;
+  return edges;
 }
 
 }  // namespace pomona

@@ -11,9 +11,6 @@
 
 namespace pomona {
 
-// This many independent silent failures start a flood. No single conduit, router or site causes two.
-inline constexpr std::size_t kMinSilentCauseCount = 3;
-
 class FailureNotifier {
  public:
   FailureNotifier(Context& context, TeDatabase& ted) : context_(context), ted_(ted) {}
@@ -25,6 +22,8 @@ class FailureNotifier {
   void extend_silence(TimePoint end_time) { silence_end_time_ = std::max(silence_end_time_, end_time); }
   [[nodiscard]] bool is_silence_open() const { return context_.now.monotonic < silence_end_time_; }
 
+  // Whether the TED has several independent failures that no recent flood has carried.
+  [[nodiscard]] bool has_failures_to_flood();
   // Between these two calls, the failures of the TED and all further ones go to every neighboring site.
   void start_flooding();
   void stop_flooding() { is_flooding_ = false; }
@@ -44,17 +43,18 @@ class FailureNotifier {
  private:
   // Returns kNoEdge if a record has superseded `notification`.
   [[nodiscard]] EdgeIndex find_failed_edge(const wire::FailureNotification& notification) const;
+  [[nodiscard]] NodeIndex find_neighbor(LinkId link) const;
   [[nodiscard]] wire::FailureNotification make_notification(EdgeIndex edge) const;
   [[nodiscard]] std::vector<NodeIndex> list_receivers(EdgeIndex edge);
   [[nodiscard]] bool is_explained(EdgeIndex edge);
   [[nodiscard]] bool is_covered(NodeIndex receiver, NodeIndex sender);
   void forward_failure(EdgeIndex edge, NodeIndex sender);
-  // `arrival_link` is kNoLink for an own failure.
-  void flood_failure(EdgeIndex edge, LinkId arrival_link);
-  // Returns the working link of the least delay to each router of the own site, and to each other site, of
-  // those for which `is_receiver` holds. Links that share one of `srlgs` come last.
-  [[nodiscard]] std::vector<LinkId> list_notified_links(std::span<const GroupId> srlgs,
-                                                        const std::function<bool(NodeIndex)>& is_receiver);
+  // `sender` is kNoNode for an own link.
+  void flood_failure(EdgeIndex edge, NodeIndex sender);
+  // Returns the working own edge of the least delay to each router of the own site, and to each other site,
+  // of those for which `is_receiver` holds. Links that share one of `srlgs` come last.
+  [[nodiscard]] EdgeList list_notified_edges(std::span<const GroupId> srlgs,
+                                             const std::function<bool(NodeIndex)>& is_receiver);
   void add_silence(wire::Frame& frame) const;
 
   Context& context_;
@@ -66,10 +66,10 @@ class FailureNotifier {
   absl::flat_hash_map<LinkId, std::uint64_t> sent_failure_counts_;
 
   bool is_flooding_ = false;
-  TimePoint flood_time_;
+  TimePoint flood_time_ = TimePoint::min();  // Of the next frames, and so just after the last ones.
   absl::flat_hash_map<EdgeIndex, std::uint64_t> flooded_adjacency_ids_;
-  // With the links on which each has arrived.
-  std::map<EdgeIndex, absl::InlinedVector<LinkId, 4>> unflooded_failures_;
+  // With the neighbors that have sent each.
+  std::map<EdgeIndex, absl::InlinedVector<NodeIndex, 4>> unflooded_failures_;
 };
 
 }  // namespace pomona

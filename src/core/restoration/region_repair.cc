@@ -5,8 +5,11 @@
 namespace pomona {
 namespace {
 
-// The flood of the topology records would take all cores from the repairs.
-constexpr Duration kRegionWithdrawalDelay = std::chrono::milliseconds(350);
+// A flood has ended after this long without a further failure, and at the latest after kMaxFloodTime.
+constexpr Duration kMaxFloodGap = std::chrono::milliseconds(100);
+constexpr Duration kMaxFloodTime = std::chrono::milliseconds(500);
+// From its last failure. The flood of the topology records would take all cores from the repairs.
+constexpr Duration kRegionWithdrawalDelay = std::chrono::milliseconds(280);
 // Each router spreads its repairs over the same rounds, which orders them across all routers.
 constexpr Duration kRoundInterval = std::chrono::milliseconds(20);
 constexpr std::size_t kRoundCount = 6;
@@ -20,9 +23,7 @@ void RegionRepair::update_state() {
   const TimePoint now = context_.now.monotonic;
   const bool has_new_failure = failure_count_ != ted_.get_failure_count();
   if (state_ == State::kIdle && has_new_failure && notifier_.is_silence_open() &&
-      settings_.restoration.repairs_segments() &&
-      has_independent_failures(ted_.get_graph(), ted_.get_srlg_index(), ted_.get_failures(),
-                               kMinSilentCauseCount)) {
+      settings_.restoration.repairs_segments() && notifier_.has_failures_to_flood()) {
     start_flooding();
   }
   failure_count_ = ted_.get_failure_count();
@@ -32,19 +33,39 @@ void RegionRepair::update_state() {
   if (!is_region_large_ && has_independent_failures(ted_.get_graph(), ted_.get_srlg_index(),
                                                     ted_.get_failures(), kMinRegionCauseCount)) {
     is_region_large_ = true;
-    context_.overload.defer_withdrawals(start_time_ + kRegionWithdrawalDelay);
     assume_released_bandwidth();
   }
-  if (state_ == State::kAwaitingFailures && (update_lost_routers() || deadline_ <= now)) {
-    state_ = State::kRepairing;
-    deadline_ = now;
-    remaining_round_count_ = kRoundCount;
-    repair_.postpone_timeouts(deadline_ + kRoundCount * kRoundInterval);
-  } else if (state_ == State::kRepairing && remaining_round_count_ == 0 && deadline_ <= now) {
+  if (has_new_failure) {
+    handle_new_failures();
+  } else if (state_ == State::kAwaitingFailures) {
+    start_rounds();
+  } else if (remaining_round_count_ == 0) {
     state_ = State::kIdle;
     deadline_ = kNever;
     notifier_.stop_flooding();
   }
+}
+
+// Among late routers the flood takes longer, so each further failure extends the waits.
+void RegionRepair::handle_new_failures() {
+  const TimePoint time = std::min(context_.now.monotonic, start_time_ + kMaxFloodTime);
+  if (is_region_large_) {
+    context_.overload.defer_withdrawals(time + kRegionWithdrawalDelay);
+  }
+  const bool is_enclosed = update_lost_routers();
+  if (state_ == State::kAwaitingFailures && is_enclosed) {
+    start_rounds();
+  } else if (state_ == State::kAwaitingFailures) {
+    deadline_ = std::max(deadline_, time + kMaxFloodGap);
+    repair_.postpone_timeouts(deadline_);
+  }
+}
+
+void RegionRepair::start_rounds() {
+  state_ = State::kRepairing;
+  deadline_ = context_.now.monotonic;
+  remaining_round_count_ = kRoundCount;
+  repair_.postpone_timeouts(deadline_ + kRoundCount * kRoundInterval);
 }
 
 void RegionRepair::start_flooding() {
@@ -87,6 +108,7 @@ bool RegionRepair::update_lost_routers() {
   };
   if (std::ranges::any_of(ted_.get_failures(), awaits_report)) {
     lost_routers_ = find_lost_routers(graph, ted_.get_failures(), ted_.get_own_node());
+    has_new_broken_hops_ = true;
     context_.budget.charge(kNodeVisitUnits * ted_.get_failures().size());
   }
   return std::ranges::none_of(ted_.get_failures(), awaits_report);

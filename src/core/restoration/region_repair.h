@@ -42,7 +42,9 @@ class RegionRepair {
   enum class State : std::uint8_t { kIdle, kAwaitingFailures, kRepairing };
 
   void start_flooding();
+  void handle_new_failures();
   void assume_released_bandwidth();
+  void start_rounds();
   // Returns false while the far end of an own failed link may be alive, and has not reported the failure.
   bool update_lost_routers();
   [[nodiscard]] bool is_lost(RouterId router) const;

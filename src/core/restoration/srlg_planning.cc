@@ -73,7 +73,9 @@ void SrlgPlanning::fill_status(StatusView& status) const {
 // While a database fills, each election would rebuild the SRLG index, and each plan would be discarded.
 TimePoint SrlgPlanning::get_resume_time() const {
   const TimePoint prepare_time = ted_.get_next_deadline();
-  return std::max({reporter_resume_time_, ted_.get_last_failure_time() + kFailurePause,
+  const TimePoint failure_time = ted_.get_last_failure_time();
+  return std::max({reporter_resume_time_, failure_time + kFailurePause,
+                   std::min(ted_.get_contention_end_time(), failure_time + kRegionLossPause),
                    prepare_time == kNever ? TimePoint::min() : prepare_time});
 }
 
