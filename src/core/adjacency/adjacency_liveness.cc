@@ -309,6 +309,8 @@ void Adjacency::fill_lease(wire::Lease& message, TimePoint now) {
   message.set_is_relayed(connection.is_relayed);
   if (has_newer_thread_timestamp()) {
     message.set_thread_echo_timestamp_us(connection.thread_lease.peer_timestamp_us);
+    message.set_thread_echo_delay_us(
+        std::max(now - connection.thread_lease.arrival_time, Duration{}).count());
   }
   message.set_is_backlogged(is_backlogged());
   message.set_received_datagram_number(connection.datagrams.get_received_number());

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <tl/expected.hpp>
+#include <utility>
 
 #include "core/model/evidence_limits.h"
 #include "core/model/settings.h"
@@ -77,6 +78,9 @@ class Lease {
   [[nodiscard]] Duration get_last_round_trip() const { return last_round_trip_; }
 
  private:
+  // Returns the time and the delay of the later of the two echoes of `message`.
+  [[nodiscard]] std::pair<TimePoint, std::uint64_t> get_latest_echo(const wire::Lease& message,
+                                                                    TimePoint now) const;
   [[nodiscard]] std::uint64_t get_timestamp(TimePoint time) const;
 
   TimePoint epoch_;  // Just before the connection started, so that no timestamp is 0.

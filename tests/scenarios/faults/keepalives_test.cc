@@ -194,6 +194,23 @@ TEST_F(Keepalives, QueueAfterLostDatagramsEndsNoAdjacency) {
   EXPECT_EQ(get_loss_count(), 0);
 }
 
+// Each round finds the link relayed, so the last keepalives of the loops are seconds old.
+TEST_F(Keepalives, QueueAfterTheDatagramsOfTheThreadsStopEndsNoAdjacency) {
+  start_network({{.name = "ab", .delay = 5ms}});
+
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_EQ(get_status("a").counters["relayed_links"], 1);
+    get_network().set_link_conditions("ab", {.datagram_loss = 1});
+    run_for(round * 5ms);
+    get_network().set_link_conditions("ab", {.queueing_delay = 249ms});
+    run_for(1500ms);
+    get_network().set_link_conditions("ab", {});
+    run_for(65s + round * 37ms % 200ms);
+  }
+
+  EXPECT_EQ(get_loss_count(), 0);
+}
+
 TEST_F(Keepalives, FirewallTakesNoTunnelOfALongPathDown) {
   std::vector<ScenarioLink> links;
   for (char router = 'a'; router < 'z'; ++router) {
