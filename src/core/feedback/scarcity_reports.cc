@@ -22,7 +22,7 @@ constexpr Mbps kScarceFraction = 16;
 constexpr Mbps kChangeFactor = 2;
 constexpr Mbps kNegligibleFraction = 500;
 // Setups that fail further on keep taking and releasing the last bandwidth of a link. So an increase is
-// reported no sooner than this after the link's last report.
+// reported no sooner than this after the link's last report, unless it frees half of the link.
 constexpr Duration kMinIncreaseInterval = milliseconds(150);
 
 bool is_significant_change(Mbps assumed_mbps, const LinkLedger& link) {
@@ -50,9 +50,10 @@ void ScarcityReports::handle_link_changed(const LinkLedger& link) {
   if (!is_significant_change(latest.free_mbps, link)) {
     return;
   }
-  if (free_mbps > latest.free_mbps) {
+  const bool is_increase = free_mbps > latest.free_mbps;
+  if (is_increase && 2 * free_mbps < link.get_reservable_mbps()) {
     latest.increased_mbps = free_mbps;
-  } else if (free_mbps < link.get_reservable_mbps() / kScarceFraction) {
+  } else if (is_increase || free_mbps < link.get_reservable_mbps() / kScarceFraction) {
     originate_report(link.get_id(), free_mbps);
   }
 }

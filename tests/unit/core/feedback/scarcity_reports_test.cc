@@ -108,21 +108,32 @@ TEST_F(ScarcityReportsTest, RefusalsAreReportedOnceAndSoIsTheRecovery) {
 
   ledger.release(link, lsp);
   reports.handle_link_changed(ledger.get_link(link));
-  advance_time(150ms);
   EXPECT_THAT(take_reported_free_mbps(), ElementsAre(1000));
 }
 
-TEST_F(ScarcityReportsTest, BriefReleaseIsNotReported) {
-  fill_link();
+TEST_F(ScarcityReportsTest, SmallReleaseIsReportedOnlyIfItLasts) {
+  const auto set_small_reservation = [this](bool is_reserved) {
+    const LspId small_lsp{TunnelId{2}, 1};
+    if (is_reserved) {
+      ASSERT_TRUE(ledger.reserve(link, {.lsp = small_lsp, .bandwidth_mbps = 90}));
+    } else {
+      ledger.release(link, small_lsp);
+    }
+    reports.handle_link_changed(ledger.get_link(link));
+  };
+  ASSERT_TRUE(ledger.reserve(link, {.lsp = lsp, .bandwidth_mbps = 900}));
+  set_small_reservation(true);
   reports.handle_refusal(ledger.get_link(link));
   EXPECT_THAT(take_reported_free_mbps(), ElementsAre(10));
 
-  ledger.release(link, lsp);
-  reports.handle_link_changed(ledger.get_link(link));
+  set_small_reservation(false);
   EXPECT_THAT(take_reported_free_mbps(), IsEmpty());
-  fill_link();
+  set_small_reservation(true);
   advance_time(150ms);
   EXPECT_THAT(take_reported_free_mbps(), IsEmpty());
+
+  set_small_reservation(false);
+  EXPECT_THAT(take_reported_free_mbps(), ElementsAre(100));
 }
 
 TEST_F(ScarcityReportsTest, RefusalOfALargeSetupIsReported) {
