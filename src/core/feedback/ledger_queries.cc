@@ -21,6 +21,10 @@ constexpr Duration kQueryStateLifetime = std::chrono::seconds(10);
 // A reply takes at most 104 bytes for each link and 24 for the rest, and must count as signaling.
 constexpr std::size_t kMaxLinksPerQuery = (kMaxSignalingPayloadBytes - 24) / 104;
 
+Duration get_resend_interval(const Context& context) {
+  return kQueryResendInterval + context.overload.get_timeout_grace();
+}
+
 }  // namespace
 
 LedgerQueries::EdgeKey LedgerQueries::make_key(EdgeIndex edge) const {
@@ -37,9 +41,8 @@ void LedgerQueries::request_report(EdgeIndex edge, TimePoint since, bool allows_
   }
   const EdgeKey key = make_key(edge);
   EdgeState& state = edges_[key];
-  const Duration interval = state.unanswered_since == kNever
-                                ? kMinQueryInterval
-                                : kQueryResendInterval + context_.overload.get_timeout_grace();
+  const Duration interval =
+      state.unanswered_since == kNever ? kMinQueryInterval : get_resend_interval(context_);
   if (state.query_time < since || state.query_time + interval <= now) {
     // The proxy may have failed, or be of a release that answers only for its own links.
     needs_direct_queries_ |= !allows_proxy || state.unanswered_since <= now - kQueryResendInterval;
@@ -98,7 +101,7 @@ void LedgerQueries::send_queries(WorkBudget& budget) {
 bool LedgerQueries::is_awaiting_report(EdgeIndex edge, TimePoint request_time) const {
   const auto entry = edges_.find(make_key(edge));
   return entry != edges_.end() && entry->second.unanswered_since <= request_time &&
-         context_.now.monotonic < request_time + kQueryResendInterval;
+         context_.now.monotonic < request_time + get_resend_interval(context_);
 }
 
 TimePoint LedgerQueries::get_unanswered_since(EdgeIndex edge) const {

@@ -207,7 +207,8 @@ void HeadEnd::run_due_work() {
       previewer_.run_next_step();
     }
   }
-  ted_.get_ledger_queries().send_queries(context_.budget);
+  // The searches above may spend every slice's budget, while their setups wait for these queries.
+  context_.budget.run_first([this] { ted_.get_ledger_queries().send_queries(context_.budget); });
   for (const TunnelId id : engine_.take_explained_tunnels()) {
     path_hints_.schedule_save(id, /*follows_outage=*/true);
   }

@@ -150,6 +150,7 @@ struct AwaitingSwap {};  // Setup::lsp is reserved, and waits for the activation
 struct Blocked {
   bool needs_topology_change = false;  // No free bandwidth would give the setup a path.
   bool is_unreachable = false;         // The same for a lost link, since no live links lead to the tail-end.
+  bool needs_free_path = false;        // It has a path that preempts, and waits for the time to take it.
 };
 
 using Variant = std::variant<Queued, Signaling, AwaitingLedgerReports, AwaitingPartner, AwaitingMove, Backoff,

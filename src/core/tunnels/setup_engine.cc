@@ -264,11 +264,11 @@ void SetupEngine::prepare_preemption(Setup& setup, const SelectedPath& path) {
   }
   const TimePoint query_time = setup.preempt_from - 2 * (ted_.measure_path(path.edges).delay + move_delay);
   if (get_now() < query_time) {
-    block_setup(setup, query_time);
+    block_setup(setup, query_time, {.needs_free_path = true});
   } else if (path.partner_order == PartnerOrder::kBeforePath) {
     displace_partners(setup, path);
   } else if (!await_ledger_reports(setup, LedgerQueryReason::kOutage)) {
-    queue_.set_state(setup, setup_state::Blocked{}, setup.preempt_from);
+    queue_.set_state(setup, setup_state::Blocked{.needs_free_path = true}, setup.preempt_from);
   }
 }
 

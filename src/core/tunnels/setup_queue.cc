@@ -36,18 +36,18 @@ constexpr Duration kMinSeriesGap = std::chrono::milliseconds(250);
 constexpr Duration kReasonReviewInterval = std::chrono::seconds(1);
 
 // A failure that has cost `filter` a search of the whole graph leaves a cut, which answers the next rounds.
-bool may_fit(TeDatabase& ted, FitFilter& filter, NodeIndex tail_end, const TunnelSpec& spec) {
+bool may_fit(TeDatabase& ted, FitFilter& filter, NodeIndex tail_end, Mbps bandwidth_mbps, Priority priority) {
   const PathQuery query{.source = ted.get_own_node(),
                         .destination = tail_end,
-                        .bandwidth_mbps = spec.bandwidth_mbps,
-                        .priority = spec.priority,
+                        .bandwidth_mbps = bandwidth_mbps,
+                        .priority = priority,
                         .level = AdmissionLevel::kPreempt,
                         .allows_drained = true};
   if (ted.get_finder().find_blocking_cut(ted.get_bandwidth(), query) != nullptr) {
     return false;
   }
   const std::size_t visit_count = filter.get_visit_count();
-  const bool fits = filter.may_fit(tail_end, spec.bandwidth_mbps, spec.priority);
+  const bool fits = filter.may_fit(tail_end, bandwidth_mbps, priority);
   if (!fits && filter.get_visit_count() >= visit_count + ted.get_graph().get_nodes().size()) {
     ted.get_finder().record_blocking_cut(ted.get_bandwidth(), query);
   }
@@ -189,7 +189,9 @@ void SetupQueue::run_next_step(const std::function<void(Setup&)>& serve) {
     if (setup.is_in<setup_state::Signaling>()) {
       serve(setup);
     } else if (is_awaiting_reports(ted_, setup)) {
-      set_state(setup, setup.state, get_now() + LedgerQueries::kMinQueryInterval);
+      // A reply wakes the setup anyway, and late routers hold both the query and the reply.
+      set_state(setup, setup.state,
+                get_now() + LedgerQueries::kMinQueryInterval + 2 * context_.overload.get_batching_delay());
     } else {
       wake_setup(setup);
     }
@@ -332,23 +334,27 @@ void SetupQueue::wake_blocked_setups() {
 
   context_.budget.switch_class(keys.empty() ? WorkClass::kRequest : keys.front().work_class);
   FitFilter filter(ted_.get_bandwidth(), ted_.get_own_node());
+  FitFilter free_filter(ted_.get_bandwidth(), ted_.get_own_node());
   for (const Key& key : keys) {
     Setup& setup = get_setup(key);
     const NodeIndex tail_end = graph.find_node(setup.demand->tail_end);
+    const Blocked state = std::get<Blocked>(setup.state);
     const bool may_gain =
-        changes.has_topology_change ||
-        (changes.has_more_bandwidth && !std::get<Blocked>(setup.state).needs_topology_change);
+        changes.has_topology_change || (changes.has_more_bandwidth && !state.needs_topology_change);
     // The filter knows nothing of a tunnel's credit for its own reservations, or for those of a partner.
     if (may_gain && ted_.get_finder().is_reachable(tail_end) &&
         (changes.has_topology_change || setup.tunnel->active ||
          table_.has_partner(key.tunnel, *setup.demand) ||
-         may_fit(ted_, filter, tail_end, setup.demand->spec))) {
+         may_fit(ted_, state.needs_free_path ? free_filter : filter, tail_end,
+                 setup.demand->spec.bandwidth_mbps,
+                 state.needs_free_path ? kLowestPriority : key.priority))) {
       wake_setup(setup);
     } else if (setup.is_restoration() && setup.timer == kNever) {
       review_down_reason(setup, changes.has_lost_links || changes.has_topology_change);
     }
   }
-  context_.budget.charge(keys.size() + (kNodeVisitUnits * filter.get_visit_count()));
+  context_.budget.charge(keys.size() +
+                         (kNodeVisitUnits * (filter.get_visit_count() + free_filter.get_visit_count())));
   if (is_last_step) {
     wake_round_.reset();
   }

@@ -43,5 +43,13 @@ TEST_F(LedgerQueriesTest, LateRouterAwaitsTheReply) {
   EXPECT_EQ(count_queries(20ms), 1);
 }
 
+TEST_F(LedgerQueriesTest, ReportIsOverdueOnlyOnceItsQueryWouldBeRepeated) {
+  const TimePoint request_time = context.now.monotonic;
+  ASSERT_EQ(count_queries(20ms), 1);
+
+  EXPECT_TRUE(queries.is_awaiting_report(
+      graph.find_edge(graph.find_node(make_router_id("b")), make_link_id("ab")), request_time));
+}
+
 }  // namespace
 }  // namespace pomona

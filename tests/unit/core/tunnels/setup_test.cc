@@ -119,6 +119,26 @@ TEST_F(SetupTest, FreedBandwidthWakesOnlyTheBlockedSetupsThatMayFit) {
   EXPECT_THAT(list_served_tunnels(), ElementsAre("too_large", "constrained"));
 }
 
+TEST_F(SetupTest, OnlyFreeBandwidthWakesARequestBeforeItMayPreempt) {
+  LinkBandwidth bandwidth;
+  bandwidth.unreserved_mbps.fill(1000);
+  bandwidth.unreserved_mbps.back() = 0;
+  graph.set_bandwidth(get_edges().back(), bandwidth);
+  pomona::Setup& setup = add_request("t", 600, /*priority=*/0);
+  setup.preempt_from = setup.deadline;
+  run_due_steps();
+  ASSERT_TRUE(setup.is_in<setup_state::Blocked>());
+
+  advance_time(30ms);
+  queue.handle_bandwidth_improved();
+  EXPECT_THAT(list_served_tunnels(), IsEmpty());
+
+  advance_time(30ms);
+  set_free_bandwidth(600);
+  queue.handle_bandwidth_improved();
+  EXPECT_THAT(list_served_tunnels(), ElementsAre("t"));
+}
+
 TEST_F(SetupTest, RestorationsStartTogetherWithoutContention) {
   for (Mbps bandwidth_mbps = 1; bandwidth_mbps <= 5; ++bandwidth_mbps) {
     add_restoration(std::to_string(bandwidth_mbps), bandwidth_mbps);
