@@ -61,7 +61,8 @@ void Adjacency::open_connection(TimePoint now, std::uint64_t nonce, std::uint64_
   connection_ = Connection{.lease = Lease(now, {.hold_time = get_handshake_timeout(timers_)}),
                            .pacer = FramePacer(2 * delay_monitor_.get_declared_delay(), nonce),
                            .nonce = retained_ ? retained_->nonce : nonce,
-                           .boot_id = boot_id};
+                           .boot_id = boot_id,
+                           .expects_datagrams = retained_ && retained_->had_datagrams};
   delay_monitor_.restart_measurement(nonce);
   update_expiry();
   // A token bucket passes the first probes at once, and the next one would end this adjacency too.

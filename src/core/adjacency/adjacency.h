@@ -191,6 +191,7 @@ class Adjacency {
     std::ptrdiff_t blocked_age_bytes = 0;  // Sent since the socket stopped being writable.
     bool is_relayed = false;               // See wire::Lease.
     bool is_peer_relayed = false;
+    bool expects_datagrams = false;  // See RetainedAdjacency::had_datagrams.
     bool is_peer_incompatible = false;
     // The peer runs, but has not received a frame that left a hold time earlier. No lack of CPU time explains
     // that, so the lease gets no grace.

@@ -32,6 +32,7 @@ void Adjacency::suspend_connection(TimePoint now) {
   if (is_up()) {
     retained_ = export_adjacency(std::min(now, connection_->lease.get_timing().received_at));
     retained_->nonce = connection_->nonce - RetainedAdjacency::kNonceShift;
+    retained_->had_datagrams = !lacks_datagrams();
   }
   connection_.reset();
 }
@@ -42,8 +43,8 @@ void Adjacency::import_measurements(Duration measured_delay, const FlapDamper::S
 }
 
 bool Adjacency::lacks_datagrams() const {
-  return is_up() &&
-         (connection_->datagrams.get_received_number() == 0 || connection_->datagrams.is_blocked());
+  return is_up() && ((connection_->datagrams.get_received_number() == 0 && !connection_->expects_datagrams) ||
+                     connection_->datagrams.is_blocked());
 }
 
 // The pacer has no budget for signaling while a fragment of it is unsent.

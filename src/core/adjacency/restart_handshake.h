@@ -28,8 +28,9 @@ struct RetainedAdjacency {
   std::uint64_t id = 0;
   std::uint64_t nonce = 0;  // For the next connection.
   TimePoint deadline;
-  TimePoint echo_time;       // The link has worked in both directions at or after it.
-  bool is_imported = false;  // It is this end that has restarted.
+  TimePoint echo_time;         // The link has worked in both directions at or after it.
+  bool is_imported = false;    // It is this end that has restarted.
+  bool had_datagrams = false;  // The connection before the peer's restart carried UDP.
 };
 
 // One instance serves both roles on one connection.

@@ -410,6 +410,19 @@ TEST_F(Restart, IsRefusedIfALongLinkCarriesNoUdp) {
   get_network().set_link_conditions("ab", {});
 }
 
+TEST_F(Restart, OfTheNextRouterMayBeginBeforeADatagramHasCrossedTheNewConnection) {
+  start_network(make_line('d', 90ms));
+  add_tunnel("a/t", {"d", 100});
+  for (const char* router : {"a", "b", "c", "d", "c", "b", "a"}) {
+    ASSERT_NO_FATAL_FAILURE(hand_over(router));
+    while (!get_status(router).is_ready || get_status(router).is_restarting) {
+      run_for(5ms);
+    }
+  }
+  run_for(3s);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
 TEST_F(Restart, TwoNeighborsTakeTurns) {
   start_network(make_line('d', 5ms));
   add_tunnel("a/t", {"d", 100});
