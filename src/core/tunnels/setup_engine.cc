@@ -422,9 +422,10 @@ bool SetupEngine::begin_confirmation(Setup& setup) const {
     start =
         std::max(setup.started, get_now() - (setup.displacements.empty() ? kQuerySharingTime : Duration{}));
     // Without the round trip, a distant owner's reply would always be too late to prevent a preemption.
+    // If a reply is lost, the TED must at least show what was released before `start`.
     setup.round.confirmation_end =
-        start +
-        std::max(kConfirmationTimeout, 2 * diameter_.get_delay() + kQuerySharingTime + kMaxWakeupDelay);
+        start + std::max({kConfirmationTimeout, get_max_ted_lag(settings_.timers),
+                          2 * diameter_.get_delay() + kQuerySharingTime + kMaxWakeupDelay});
   }
   return get_now() < setup.round.confirmation_end;
 }

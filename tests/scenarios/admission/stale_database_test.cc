@@ -201,6 +201,32 @@ TEST_F(TimeoutOfARefusal, DoesNotMakeAnEndedShortageFinal) {
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
 }
 
+using LostLedgerReplies = TimeoutOfARefusal;
+
+// The record of b waits for up to a pacing interval, and then crosses a link of 190 ms.
+TEST_F(LostLedgerReplies, DelayAPreemptionUntilTheRecordsHaveArrived) {
+  start_network(
+      {{"az"}, {.name = "ab", .delay = 190ms}, {"bz"}, {"ac"}, {.name = "cz", .capacity_mbps = 600}});
+  const Constraints direct{.max_hops = 1};
+  add_tunnel("c/victim", {.tail_end = "z", .bandwidth_mbps = 600, .constraints = direct});
+  drop_datagrams_of("b");
+
+  for (Duration phase{}; phase < 1s; phase += 100ms) {
+    add_tunnel("a/gold", {.tail_end = "z", .bandwidth_mbps = 600, .priority = 1});
+    add_tunnel("b/old", {.tail_end = "z", .bandwidth_mbps = 500, .priority = 0, .constraints = direct});
+    run_for(15s - get_simulator().get_time().time_since_epoch() % 1s + phase);
+    ASSERT_EQ(get_outcome(delete_tunnel("b/old")), "ok");
+    cut_link("az");
+    run_for(3s);
+
+    ASSERT_EQ(get_down_count("c/victim"), 0) << "phase_us=" << phase.count();
+    EXPECT_THAT(get_path("a/gold"), ElementsAre("ab", "bz"));
+    ASSERT_EQ(get_outcome(delete_tunnel("a/gold")), "ok");
+    repair_link("az");
+    wait_for_convergence();
+  }
+}
+
 // With explicit hops, a request asks the owners after 2 s.
 TunnelSpec make_spec_that_waits_for_records() {
   return {.tail_end = "z", .bandwidth_mbps = 500, .constraints = {.explicit_hops = {{"z", false}}}};
