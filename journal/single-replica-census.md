@@ -14,7 +14,7 @@ it was unavailable, until its successor has caught up, and so does a former repl
 | Empty | It reads only the own disk, whose loss is not tolerated. A state with replicas blocks the start, unless the owner had accepted their removal |
 | Two or more, and C = K | The read quorum: a caught-up majority, or all replicas |
 | Two or more, and a change is pending | A reload removes at most one available replica, and never the only one in favor of several. So C keeps a holder of the entry unless the losses exceed the tolerance. The start reads all of C, or a caught-up majority of K |
-| Two or more, reverted | The change revoked "caught up" on every retained member, so a caught-up majority of C consists of former replicas. With the own disk, those are three losses. Otherwise all of C is read, and a member that is not former names a later set |
+| Two or more, reverted | The change revoked "caught up" on every retained member, so a read quorum of C without a later state consists of former replicas. An intact own disk refutes them. A lost one needs [a census that may miss one router](#reverted-files-with-two-or-three-replicas) |
 | One | C need not intersect K. **No read of C and the own disk proves anything**, so the start reads all routers |
 
 The last row cannot be avoided. The history "b is the only replica, and all routers restart" gives the owner the same disk, file and answer from b as "b dies, e replaces it and stores a write, the operator
@@ -27,10 +27,28 @@ A census is sound if four things hold. Writing them down showed that none did.
 | --- | --- | --- |
 | It runs whenever it is needed | It depended on the staged header and on the own disk, and had a timeout | `needs_census()` depends on neither disk if C has one member |
 | Each answer is from after the start | Any record of a router counted, however old | No configured link may leave the reachable routers, and a poll must return the digest of exactly the records in the database |
-| Every holder of a later state says so | Three replicas advertised nothing, so a machine that was restored to the time of one replica started on it | `has_had_single_replica` is inherited by all later states |
+| Every holder of a later state says so | Three replicas advertised nothing, so a machine that was restored to the time of one replica started on it | Every replica of a set that has replaced another one advertises its copy |
 | A later state has a higher advertised epoch | A disk from within a pending change claimed to have every write, and the change could be withdrawn within the same epoch. Replicas advertised only the epoch of their set | A withdrawal starts a new epoch before the next append, and an only replica advertises the epoch of its state |
 
 The last two were losses that no tester had reported. Each has a scenario that fails without its rule.
+
+## Reverted files with two or three replicas
+
+The first argument counted former replicas as lost disks for good, and the manual got a caveat. But an operator has repaired those losses once the successors are caught up,
+so a tester's start on one empty disk lost a write within the promise.
+
+If former replicas are a read quorum of C, then at least two members of C have been replaced. Unless the set has shrunk, K has two members outside C, and both advertise a later state.
+So a census that misses at most one router outside C finds one. The unread routers are counted through their last known records. At most one may lack a record,
+and that one hides others only if it is a cut vertex. Only a start whose best state shows that the own disk is lost takes this census.
+
+No rule does better beside dead routers. "Two of C run, and the third and two unrelated routers are dead" gives an empty disk the same inputs as "two of C were replaced while they were cut off, and all of K is dead".
+
+| Option | Outcome |
+| --- | --- |
+| No timeout for any lost disk, or only if all three replicas agree | Built first. It breaks the tested promise that a router with a caught-up majority becomes ready: seeds 7, 137 and 9,000,304 of `sim explore` failed, each with three unreachable routers |
+| No timeout for two replicas, or if the best state names another set than C; else the connect timeout | Chosen. Three replicas keep that promise, and the rest is [an open bug](bugs/former_replicas_outvote_unreachable_successors.md) |
+| Wait for all of C | It misses a pair that was replaced one at a time, and a dead replica would block the start |
+| The census on every disk | It would cover an old disk that agrees with the former replicas, but every start would depend on unrelated routers |
 
 ## Options
 
@@ -45,12 +63,13 @@ The last two were losses that no tester had reported. Each has a scenario that f
 
 ## Costs and limits
 
-- **A router with one replica does not become ready after a crash or a stop while any other router is dead or cut off,** even on an intact disk. It signals its saved tunnels meanwhile.
+- **A router with one replica does not become ready after a crash or a stop while any other router is dead or cut off,** even on an intact disk. It signals its saved tunnels and forwards their prefixes meanwhile.
   0.3.0 waited at most 3.4 s. `router restart` needs no census. Neither do two or three replicas, which are the default from three routers on.
+- A start on a lost disk waits for one poll. If two unrelated routers are unreachable, it waits 3.4 s with three replicas, and until one returns with two replicas or a pending change.
 - A first version also waited for the configured replica itself if only its links were cut, and an existing scenario failed. That replica now lists its neighbors on its session.
 - Every poll hashes each router's own record once. The formats and protocols keep their versions: all fields are additions.
 - The census assumes that every replica is a router of the topology, and that its notice fits into its record (alarm `record_truncated`). A router without links takes none.
-- A poll through a router of 0.3.0 confirms that all routers run and have the links of their records, but not the notices. A replica of 0.3.0 advertises by its own rules, and a log that left its only replica under 0.3.0 lacks the flag.
+- A poll through a router of 0.3.0 confirms that all routers run and have the links of their records, but not the notices. A replica of 0.3.0 advertises by its own rules.
 
 ## Do the tests detect a broken rule?
 

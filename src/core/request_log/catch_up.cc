@@ -77,11 +77,45 @@ bool CatchUp::is_waiting_for_topology() const {
 // A set of one replica does not intersect its successor, and an unreachable replica never learns of its
 // removal. So neither that replica nor the own disk, which may be old, shows that no later set exists. Only a
 // read of all routers intersects every set.
-bool CatchUp::needs_census() const {
+bool CatchUp::needs_full_census() const {
   return mode_ == Mode::kStart && topology_knowledge_ != TopologyKnowledge::kCensus &&
          !get_sessions().empty() &&
          (get_sessions().size() == 1 ? !is_alone_with_replica()
                                      : own_copy_.get_header().replicas.size() == 1);
+}
+
+// An outdated configuration can name a read quorum of former replicas that have missed their removal, and a
+// lost disk does not refute it. At least two routers have replaced those, so a read of all routers but one
+// finds a successor. Three replicas that name their own set promise a start beside any number of dead
+// routers, so their census ends with the connect timeout.
+bool CatchUp::needs_successor_census() const {
+  const LogHeader& staged = own_copy_.get_header();
+  const bool is_disk_lost =
+      is_disk_outdated() || (!own_copy_.get_stored_header().has_state() && staged.position.index != 0);
+  return mode_ == Mode::kStart && topology_knowledge_ < TopologyKnowledge::kAllButOne &&
+         get_sessions().size() > 1 && staged.has_state() && is_disk_lost &&
+         (is_connecting() || get_sessions().size() == 2 ||
+          !std::ranges::is_permutation(staged.replicas, membership_.get_configured_replicas()));
+}
+
+bool CatchUp::can_complete_census() const {
+  // A router without a record may hide others, but one alone does so only if it is a cut vertex.
+  return unread_routers_.adjacent.empty() ||
+         (!needs_full_census() && unread_routers_.missing_record_count <= 1 &&
+          subtract_names(unread_routers_.all, membership_.get_active_replicas()).size() <= 1);
+}
+
+// A crash may leave the replicas ahead of the own disk, but not by a commit. A start stores its epoch last,
+// and its promise first.
+bool CatchUp::is_disk_outdated() const {
+  const LogHeader& staged = own_copy_.get_header();
+  return staged.commit_index > own_copy_.get_stored_header().position.index ||
+         staged.position.epoch > promised_epoch_at_start_;
+}
+
+bool CatchUp::has_read_best_state() const {
+  return is_ready() || epoch_ != 0 ||
+         (needs_census() && has_read_quorum() && !is_fetching() && !find_blocking_error());
 }
 
 bool CatchUp::is_alone_with_replica() const {
@@ -119,6 +153,9 @@ void CatchUp::update_connect_deadline() {
 void CatchUp::restart_rounds() {
   phase_ = Phase::kPromising;
   epoch_ = 0;
+  if (topology_knowledge_ == TopologyKnowledge::kAllButOne) {
+    topology_knowledge_ = TopologyKnowledge::kLoaded;  // The active replica set may have changed.
+  }
   std::ranges::for_each(get_sessions(), &ReplicaSession::cancel_transfers);
 }
 
@@ -288,10 +325,7 @@ void CatchUp::write_recovered_state() {
 void CatchUp::report_own_repair() {
   const LogHeader& stored = own_copy_.get_stored_header();
   const LogHeader& adopted = own_copy_.get_header();
-  // A crash may leave the replicas ahead of the own disk, but not by a commit. A start stores its epoch last,
-  // and its promise first.
-  was_disk_outdated_ |= !is_ready() && (adopted.commit_index > stored.position.index ||
-                                        adopted.position.epoch > promised_epoch_at_start_);
+  was_disk_outdated_ |= !is_ready() && is_disk_outdated();
   if (stored.digest == adopted.digest && stored.position.index == adopted.position.index &&
       !stored.is_damaged()) {
     return;
@@ -381,7 +415,6 @@ LogHeader CatchUp::make_state_header() const {
     header.accepted_replicas.clear();
     header.has_accepted_empty_set = false;
   }
-  header.has_had_single_replica |= header.replicas.size() == 1 || replicas.size() == 1;
   header.replicas = replicas;
   header.promised_epoch = header.position.epoch = epoch_;
   header.format_version = kLogFormatVersion;
@@ -392,16 +425,20 @@ LogHeader CatchUp::make_state_header() const {
 }
 
 std::string CatchUp::describe_census_wait() const {
-  if (unreachable_routers_.empty()) {
+  if (can_complete_census()) {
     return "waiting for the other routers to confirm their topology records";
   }
   constexpr std::size_t kMaxNamedRouterCount = 8;
-  const auto named =
-      std::span(unreachable_routers_).first(std::min(unreachable_routers_.size(), kMaxNamedRouterCount));
+  const std::vector<std::string>& routers =
+      needs_full_census() ? unread_routers_.adjacent : unread_routers_.all;
+  const auto named = std::span(routers).first(std::min(routers.size(), kMaxNamedRouterCount));
   return fmt::format(
-      "waiting for routers {}{}, since the log has one replica and a former replica may have the only copy; "
-      "start them and repair their links, or run `pomona router recover --accept-data-loss`",
-      fmt::join(named, ", "), named.size() < unreachable_routers_.size() ? " and others" : "");
+      "waiting for routers {}{}, since {}; start them and repair their links, or run `pomona router recover "
+      "--accept-data-loss`",
+      fmt::join(named, ", "), named.size() < routers.size() ? " and others" : "",
+      needs_full_census()
+          ? "the log has one replica and a former replica may have the only copy"
+          : "the own disk is empty or old and they may have replaced the configured replicas");
 }
 
 std::string CatchUp::describe_wait() const {

@@ -8,6 +8,7 @@
 
 #include "core/request_log/replica_membership.h"
 #include "core/request_log/state_fetcher.h"
+#include "core/request_log/unread_routers.h"
 
 namespace pomona {
 
@@ -35,10 +36,13 @@ class CatchUp {
   void handle_topology_loaded() {
     topology_knowledge_ = std::max(topology_knowledge_, TopologyKnowledge::kLoaded);
   }
-  void set_unreachable_routers(std::vector<std::string> routers) {
-    unreachable_routers_ = std::move(routers);
+  void set_unread_routers(UnreadRouters routers) { unread_routers_ = std::move(routers); }
+  void handle_census_completed() {
+    topology_knowledge_ =
+        unread_routers_.adjacent.empty() ? TopologyKnowledge::kCensus : TopologyKnowledge::kAllButOne;
   }
-  void handle_census_completed() { topology_knowledge_ = TopologyKnowledge::kCensus; }
+  // The previous process was ready, so the own disk has every committed entry, and names the latest set.
+  void skip_census() { topology_knowledge_ = TopologyKnowledge::kCensus; }
   // The previous process was ready with the own copy, so the rounds store that state.
   void resume_ready() {
     mode_ = Mode::kReconfiguration;
@@ -57,7 +61,11 @@ class CatchUp {
     return connect_deadline_ != kNever && context_.now.monotonic < connect_deadline_;
   }
   [[nodiscard]] bool is_waiting_for_topology() const;
-  [[nodiscard]] bool needs_census() const;
+  [[nodiscard]] bool needs_census() const { return needs_full_census() || needs_successor_census(); }
+  // Whether a census needs none of the routers of set_unread_routers(). Requires needs_census().
+  [[nodiscard]] bool can_complete_census() const;
+  // Whether the staged state is the best one of a read quorum, although a census may still refute it.
+  [[nodiscard]] bool has_read_best_state() const;
   [[nodiscard]] const auto& get_answered_neighbors() const { return answered_neighbors_; }
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
@@ -90,8 +98,9 @@ class CatchUp {
   // Which topology records have passed their notices to this start.
   enum class TopologyKnowledge : std::uint8_t {
     kPartial,
-    kLoaded,  // One of each router, which may be outdated.
-    kCensus,  // The current one of each router.
+    kLoaded,     // One of each router, which may be outdated.
+    kAllButOne,  // The current one of all routers outside the active replica set, except at most one.
+    kCensus,     // The current one of each router.
   };
 
   // The end of a recovery. A write with a higher index, or at a later time, is that of a successor.
@@ -102,6 +111,10 @@ class CatchUp {
 
   [[nodiscard]] std::span<ReplicaSession> get_sessions() const { return membership_.get_active_sessions(); }
   [[nodiscard]] ReadCopies read_copies() const;
+  [[nodiscard]] bool needs_full_census() const;
+  [[nodiscard]] bool needs_successor_census() const;
+  // Whether the staged state shows that the own disk was empty, damaged or old at the start.
+  [[nodiscard]] bool is_disk_outdated() const;
   // Whether the only replica is the only other router of the network.
   [[nodiscard]] bool is_alone_with_replica() const;
   void record_census_answers();
@@ -142,7 +155,7 @@ class CatchUp {
   std::map<std::string, ReplicaNames> answered_neighbors_;
   RecoveryPoint recovery_point_;  // Set from a recovery until a majority has promised an epoch.
   TopologyKnowledge topology_knowledge_;
-  std::vector<std::string> unreachable_routers_;  // Those that the census waits for.
+  UnreadRouters unread_routers_;
   bool has_repaired_own_copy_ = false;
   bool was_disk_outdated_ = false;
   std::uint64_t promised_epoch_at_start_ = own_copy_.get_stored_header().promised_epoch;

@@ -28,7 +28,6 @@ void assign_known_fields(const LogHeader& header, wire::LogHeader& message) {
   message.mutable_accepted_replicas()->Assign(header.accepted_replicas.begin(),
                                               header.accepted_replicas.end());
   message.set_has_accepted_empty_set(header.has_accepted_empty_set);
-  message.set_has_had_single_replica(header.has_had_single_replica);
   message.set_commit_index(header.commit_index);
   message.clear_ancestors();
   for (const LogPosition& position : header.ancestors) {
@@ -104,7 +103,6 @@ Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t p
       .origin_epoch = message.origin_epoch(),
       .accepted_replicas = {message.accepted_replicas().begin(), message.accepted_replicas().end()},
       .has_accepted_empty_set = message.has_accepted_empty_set(),
-      .has_had_single_replica = message.has_had_single_replica(),
       .commit_index = std::min(message.commit_index(), message.index()),
       .ancestors = std::move(ancestors),
       .unknown_fields = encode_unknown_fields(message)};

@@ -41,7 +41,6 @@ struct LogHeader {
   // The sorted set of a pending change that the ready owner accepted, if it lacks a majority of `replicas`.
   ReplicaNames accepted_replicas;
   bool has_accepted_empty_set = false;  // Stands for an empty `accepted_replicas`.
-  bool has_had_single_replica = false;  // This state or an ancestor was stored under a set of one replica.
   std::uint64_t commit_index = 0;       // Every entry up to this index is committed. Later ones may be.
   std::vector<LogPosition> ancestors;   // The latest states without an origin that this state continues.
   std::string unknown_fields;           // Those of a later release, encoded.

@@ -18,11 +18,10 @@ Decoded<void> check_epoch(std::uint64_t epoch, const LogHeader& header) {
   return {};
 }
 
-// A configuration that keeps two of three replicas names enough copies without this. One that is reverted to
-// a former only replica names none.
+// While a log has had no other set than its three replicas, no configuration can name former ones.
 bool is_advertised(const LogHeader& header) {
   return header.has_state() &&
-         (header.replicas.size() <= 2 || header.has_had_single_replica || !header.accepted_replicas.empty());
+         (header.replicas.size() <= 2 || header.replica_set_epoch != 0 || !header.accepted_replicas.empty());
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ bool RequestLog::is_ready() const {
 }
 
 bool RequestLog::has_read_quorum() const {
-  return is_ready() || owner_->get_catch_up().get_epoch() != 0;
+  return owner_->get_catch_up().has_read_best_state();
 }
 
 bool RequestLog::is_starting() const {
@@ -238,8 +238,12 @@ const std::map<std::string, std::vector<std::string>>& RequestLog::get_answered_
   return owner_->get_catch_up().get_answered_neighbors();
 }
 
-void RequestLog::set_unreachable_routers(std::vector<std::string> routers) {
-  owner_->get_catch_up().set_unreachable_routers(std::move(routers));
+bool RequestLog::can_complete_census() const {
+  return owner_->get_catch_up().can_complete_census();
+}
+
+void RequestLog::set_unread_routers(UnreadRouters routers) {
+  owner_->get_catch_up().set_unread_routers(std::move(routers));
 }
 
 void RequestLog::handle_census_completed() {

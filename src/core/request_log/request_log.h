@@ -11,6 +11,7 @@
 #include "core/request_log/hint_window.h"
 #include "core/request_log/log_entry.h"
 #include "core/request_log/storage_monitor.h"
+#include "core/request_log/unread_routers.h"
 
 namespace pomona {
 
@@ -46,7 +47,8 @@ class RequestLog {
   [[nodiscard]] std::optional<std::uint64_t> find_state_digest() const;
   // Whether a better state than get_entries() is being fetched.
   [[nodiscard]] bool is_fetching() const;
-  // Whether get_entries() includes every committed entry, which needs no write to the own disk.
+  // Whether get_entries() is the best state of a read quorum. That needs neither a write to the own disk nor
+  // a census.
   [[nodiscard]] bool has_read_quorum() const;
 
   // Sets `key`, or removes it if `value` is nullopt. Requires is_ready(). Returns the entry's index, which
@@ -96,13 +98,14 @@ class RequestLog {
   // A start that finds no copy waits for handle_topology_loaded(), which follows the notices of all routers.
   [[nodiscard]] bool is_waiting_for_topology() const;
   void handle_topology_loaded();
-  // A start with one replica waits for handle_census_completed(), without a timeout. That call must follow
-  // the notices which all routers of the network have had at some time after this start.
+  // A start with one replica, or on a lost disk, waits for handle_census_completed(). That call requires
+  // can_complete_census(), and must follow the notices which all reachable routers have had at some time
+  // after this start.
   [[nodiscard]] bool needs_census() const;
+  [[nodiscard]] bool can_complete_census() const;
   // The neighbors of each only replica that has answered since this start. It needs no notice.
   [[nodiscard]] const std::map<std::string, std::vector<std::string>>& get_answered_neighbors() const;
-  // Names the routers that the census waits for, in the message of find_read_error().
-  void set_unreachable_routers(std::vector<std::string> routers);
+  void set_unread_routers(UnreadRouters routers);
   void handle_census_completed();
 
   // Call once at the end of each slice, after the last append. It handles expired timers, and turns the

@@ -38,6 +38,8 @@ void RequestLog::export_copies(wire::Handover& handover) const {
 }
 
 void RequestLog::import_copies(const wire::Handover& handover) {
+  // Only a ready router restarts, but one of release 0.3.0 hands over no `own_copy`.
+  owner_->get_catch_up().skip_census();
   if (is_same_copy(owner_->get_copy().get_header(), handover.own_copy())) {
     owner_->resume_ready();
   }

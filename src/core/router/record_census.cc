@@ -13,12 +13,10 @@ void RecordCensus::advance_census() {
   if (const std::pair versions(link_state_.get_graph().get_versions(), log_.get_answered_neighbors().size());
       input_versions_ != versions) {
     input_versions_ = versions;
-    std::vector<std::string> unreachable_routers = list_unreachable_neighbors();
-    is_network_reachable_ = unreachable_routers.empty();
-    log_.set_unreachable_routers(std::move(unreachable_routers));
+    log_.set_unread_routers(find_unread_routers());
   }
   const TimePoint now = context_.now.monotonic;
-  if (!is_network_reachable_) {
+  if (!log_.can_complete_census()) {
     next_poll_time_ = kNever;
   } else if (std::exchange(checked_result_count_, poll_.get_result_count()) != poll_.get_result_count() &&
              poll_.are_records_confirmed(start_time_)) {
@@ -28,6 +26,28 @@ void RecordCensus::advance_census() {
     next_poll_time_ = now + kCensusPollInterval;
     poll_.request_poll(now);
   }
+}
+
+UnreadRouters RecordCensus::find_unread_routers() {
+  const Graph& graph = link_state_.get_graph();
+  UnreadRouters routers{.adjacent = list_unreachable_neighbors()};
+  routers.all = routers.adjacent;
+  std::set<std::string, std::less<>> visited_names(routers.all.begin(), routers.all.end());
+  for (std::size_t index = 0; index < routers.all.size(); ++index) {
+    const NodeIndex node = graph.find_node(make_router_id(routers.all[index]));
+    if (node == kNoNode || graph.get_node(node).out_edges.empty()) {
+      ++routers.missing_record_count;
+      continue;
+    }
+    for (const EdgeIndex edge : graph.get_node(node).out_edges) {
+      if (const NodeIndex neighbor = graph.get_edge(edge).to;
+          !link_state_.is_reachable(neighbor) &&
+          visited_names.emplace(graph.get_router_name(neighbor)).second) {
+        routers.all.emplace_back(graph.get_router_name(neighbor));
+      }
+    }
+  }
+  return routers;
 }
 
 std::vector<std::string> RecordCensus::list_unreachable_neighbors() {

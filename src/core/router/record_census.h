@@ -21,15 +21,15 @@ class RecordCensus {
   // Returns the routers that neither are reachable nor have answered as a replica, although they have a
   // configured link to such a router.
   [[nodiscard]] std::vector<std::string> list_unreachable_neighbors();
+  [[nodiscard]] UnreadRouters find_unread_routers();
 
   Context& context_;
   LinkState& link_state_;
   TopologyPoll& poll_;
   RequestLog& log_;
   const TimePoint start_time_ = context_.now.monotonic;
-  // The graph's versions, and the number of answered replicas, for which `is_network_reachable_` holds.
+  // The graph's versions, and the number of answered replicas, for which the log has the unread routers.
   std::optional<std::pair<GraphVersions, std::size_t>> input_versions_;
-  bool is_network_reachable_ = false;
   std::uint64_t checked_result_count_ = 0;
   TimePoint next_poll_time_ = kNever;
 };

@@ -13,19 +13,55 @@ namespace {
 
 using RouterNames = std::vector<std::string>;
 
+std::uint64_t read_seed_option(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
 class ReplicaChangeExploration : public Scenario {
  protected:
+  enum class ChangeKind : std::uint8_t {
+    kResize,   // 0 to 3 replicas. A file is reverted to a single replica, on any disk.
+    kReplace,  // 2 or 3 replicas, up to two at once. A file is reverted to any set, on an intact or empty
+               // disk.
+  };
+
+  void run_seeds(ChangeKind kind, std::uint64_t default_seed_count) {
+    kind_ = kind;
+    if (kind == ChangeKind::kReplace) {
+      links_ = {{"ab"}, {"bc"}, {"cd"}, {"de"}, {"ef"}, {"fg"},
+                {"gh"}, {"ah"}, {"ae"}, {"cg"}, {"bf"}, {"dh"}};
+      routers_ = {"a", "b", "c", "d", "e", "f", "g", "h"};
+      candidates_ = {"b", "c", "d", "e", "f", "g"};
+    }
+    const std::uint64_t first_seed = read_seed_option("POMONA_LOG_FIRST_SEED", 0);
+    const std::uint64_t seed_count = read_seed_option("POMONA_LOG_SEED_COUNT", default_seed_count);
+    for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+      SCOPED_TRACE(fmt::format("seed {}", seed));
+      run_seed(seed);
+      TearDown();
+    }
+    // Schedules that rarely write would check nothing.
+    EXPECT_TRUE(HasFailure() || write_count_ >= 5 * seed_count) << write_count_;
+    RecordProperty("blocked_start_count", std::to_string(blocked_start_count_));
+  }
+
+ private:
   void run_seed(std::uint64_t seed) {
     constexpr int kStepCount = 24;
     random_.seed(seed);
     model_ = {};
-    start_network({{"ab"}, {"bc"}, {"cd"}, {"de"}, {"ef"}, {"af"}, {"cf"}});
+    start_network(links_);
     start_new_log();
     for (int step = 0; step < kStepCount && !HasFailure(); ++step) {
       if (draw_below(6) == 0) {
         toggle_fault(draw_element(candidates_));
       }
-      change_replicas();
+      if (kind_ == ChangeKind::kResize) {
+        change_replicas();
+      } else {
+        replace_replicas();
+      }
       if (draw_below(8) == 0) {
         run_for(1ms * draw_below(40));  // Within the rounds of the change.
         restart_owner();
@@ -50,16 +86,13 @@ class ReplicaChangeExploration : public Scenario {
     }
   }
 
-  std::size_t write_count = 0;
-  std::size_t blocked_start_count = 0;
-
- private:
-  enum class Fault : std::uint8_t { kKilled, kLinksCut, kManagementPartition };
+  // kIsolated combines kLinksCut and kManagementPartition.
+  enum class Fault : std::uint8_t { kKilled, kLinksCut, kManagementPartition, kIsolated };
 
   struct Model {
     RouterNames serving_replicas;           // As last seen in the status.
     std::vector<RouterNames> pending_sets;  // Those configured since, latest first. Any may serve by now.
-    std::vector<RouterNames> single_replica_sets;  // All that have been configured.
+    std::vector<RouterNames> earlier_sets;  // Those to which a file may be reverted.
     std::map<std::string, Fault> faults;
     RouterNames acknowledged_tunnels;
     std::vector<std::string> steps;
@@ -76,8 +109,8 @@ class ReplicaChangeExploration : public Scenario {
     if (std::ranges::count(model_.pending_sets, replicas) == 0) {
       model_.pending_sets.insert(model_.pending_sets.begin(), replicas);
     }
-    if (replicas.size() == 1) {
-      model_.single_replica_sets.push_back(replicas);
+    if (replicas.size() == 1 || kind_ == ChangeKind::kReplace) {
+      model_.earlier_sets.push_back(replicas);
     }
     RouterSettings settings = get_simulator().get_settings("a");
     settings.replicas = replicas;
@@ -86,7 +119,7 @@ class ReplicaChangeExploration : public Scenario {
 
   void start_new_log() {
     model_.serving_replicas = candidates_;
-    model_.serving_replicas.resize(1 + draw_below(candidates_.size()));
+    model_.serving_replicas.resize(kind_ == ChangeKind::kResize ? 1 + draw_below(3) : 2 + draw_below(2));
     record_step(fmt::format("begin with [{}]", fmt::join(model_.serving_replicas, " ")));
     for (const std::string& router : routers_) {
       apply_action(KillRouterAction{router});
@@ -99,10 +132,12 @@ class ReplicaChangeExploration : public Scenario {
     apply_action(SnapshotDiskAction{"a"});
   }
 
-  void toggle_fault(const std::string& router) {
+  void toggle_fault(const std::string& router, std::optional<Fault> new_fault = std::nullopt) {
     const auto entry = model_.faults.find(router);
     const bool is_ending = entry != model_.faults.end();
-    const Fault fault = is_ending ? entry->second : static_cast<Fault>(draw_below(3));
+    const Fault fault = is_ending   ? entry->second
+                        : new_fault ? *new_fault
+                                    : static_cast<Fault>(draw_below(3));
     record_step(
         fmt::format("{} fault {} of {}", is_ending ? "end" : "begin", static_cast<int>(fault), router));
     if (is_ending) {
@@ -121,9 +156,10 @@ class ReplicaChangeExploration : public Scenario {
     std::set<std::string> partitioned_routers;
     std::set<std::string> cut_links;
     for (const auto& [router, fault] : model_.faults) {
-      if (fault == Fault::kManagementPartition) {
+      if (fault == Fault::kManagementPartition || fault == Fault::kIsolated) {
         partitioned_routers.insert(router);
-      } else if (fault == Fault::kLinksCut) {
+      }
+      if (fault == Fault::kLinksCut || fault == Fault::kIsolated) {
         for (const LinkSettings& link : get_simulator().get_settings(router).links) {
           cut_links.insert(link.name);
         }
@@ -158,6 +194,35 @@ class ReplicaChangeExploration : public Scenario {
         toggle_fault(router);
       }
     }
+    reload_replicas(replicas);
+  }
+
+  // Replaces one or two replicas of the serving set, which miss their removal.
+  void replace_replicas() {
+    RouterNames replicas = model_.serving_replicas;
+    std::ranges::rotate(replicas,
+                        replicas.begin() + static_cast<std::ptrdiff_t>(draw_below(replicas.size())));
+    RouterNames successors = candidates_;
+    std::erase_if(successors,
+                  [&](const std::string& name) { return std::ranges::count(replicas, name) > 0; });
+    const std::size_t replaced_count = 1 + draw_below(2);
+    for (std::size_t index = 0; index < replaced_count; ++index) {
+      if (!model_.faults.contains(replicas[index])) {
+        toggle_fault(replicas[index], draw_element<Fault>({Fault::kKilled, Fault::kIsolated}));
+      }
+    }
+    run_for(15s);  // The owner notices a silent replica.
+    for (std::size_t index = 0; index < replaced_count; ++index) {
+      replicas[index] = draw_element(successors);
+      std::erase(successors, replicas[index]);
+      if (model_.faults.contains(replicas[index])) {
+        toggle_fault(replicas[index]);
+      }
+      reload_replicas(replicas);
+    }
+  }
+
+  void reload_replicas(const RouterNames& replicas) {
     const std::string outcome = get_outcome(run_command("a", Reconfigure{make_owner_settings(replicas)}));
     record_step(fmt::format("reload [{}]: {}", fmt::join(replicas, " "), outcome));
   }
@@ -174,7 +239,7 @@ class ReplicaChangeExploration : public Scenario {
     if (put_tunnel("a/" + name, {.tail_end = "f", .bandwidth_mbps = 1})) {
       record_step("acknowledge " + name);
       model_.acknowledged_tunnels.push_back(name);
-      ++write_count;
+      ++write_count_;
     }
   }
 
@@ -210,10 +275,14 @@ class ReplicaChangeExploration : public Scenario {
     }
     // A log without replicas survives no lost disk.
     const bool may_lose_disk = std::ranges::none_of(model_.pending_sets, &RouterNames::empty);
-    const bool is_reverted = may_lose_disk && !model_.single_replica_sets.empty() && draw_below(4) == 0;
-    const RouterNames replicas = is_reverted ? draw_element(model_.single_replica_sets) : configured_replicas;
-    const DiskChoice disk =
-        draw_element<DiskChoice>({DiskChoice::kKept, DiskChoice::kEmpty, DiskChoice::kSnapshot});
+    const bool is_reverted = may_lose_disk && !model_.earlier_sets.empty() &&
+                             draw_below(kind_ == ChangeKind::kResize ? 4 : 2) == 0;
+    const RouterNames replicas = is_reverted ? draw_element(model_.earlier_sets) : configured_replicas;
+    // An old disk that agrees with several former replicas is the known issue
+    // former_replicas_outvote_unreachable_successors.
+    const DiskChoice old_disk =
+        is_reverted && replicas.size() > 1 ? DiskChoice::kEmpty : DiskChoice::kSnapshot;
+    const auto disk = draw_element<DiskChoice>({DiskChoice::kKept, DiskChoice::kEmpty, old_disk});
     for (std::size_t count = events.size(); count > 1; --count) {
       std::swap(events[draw_below(count)], events[count - 1]);
     }
@@ -228,14 +297,21 @@ class ReplicaChangeExploration : public Scenario {
       } else {
         toggle_fault(router);
       }
-      run_for(draw_element<Duration>({0s, 1s, 5s, 8s}));
+      // The census of three replicas ends with the connect timeout, which is part of the same known issue.
+      const bool has_census_timeout = is_reverted && replicas.size() == 3 && disk == DiskChoice::kEmpty;
+      const auto delay = draw_element<Duration>({0s, 1s, 5s, 8s});
+      run_for(has_census_timeout && get_simulator().is_running("a") ? delay / 32 : delay);
       check_acknowledged_tunnels();
     }
     run_for(8s);
-    // With all routers running, no start needs a recovery.
+    correct_configuration();
+  }
+
+  // With all routers running, no start needs a recovery.
+  void correct_configuration() {
     for (const RouterNames& corrected_replicas : std::vector(model_.pending_sets)) {
       if (!HasFailure() && !get_status("a").is_ready) {
-        ++blocked_start_count;
+        ++blocked_start_count_;
         apply_action(KillRouterAction{"a"});
         start_owner(corrected_replicas, DiskChoice::kKept);
         run_for(8s);
@@ -248,29 +324,23 @@ class ReplicaChangeExploration : public Scenario {
     }
   }
 
-  const RouterNames routers_ = {"a", "b", "c", "d", "e", "f"};
-  const RouterNames candidates_ = {"b", "d", "e"};
+  ChangeKind kind_ = ChangeKind::kResize;
+  std::vector<ScenarioLink> links_ = {{"ab"}, {"bc"}, {"cd"}, {"de"}, {"ef"}, {"af"}, {"cf"}};
+  RouterNames routers_ = {"a", "b", "c", "d", "e", "f"};
+  RouterNames candidates_ = {"b", "d", "e"};
+  std::size_t write_count_ = 0;
+  std::size_t blocked_start_count_ = 0;
   std::mt19937_64 random_;
   Model model_;
   std::set<std::string> cut_links_;
 };
 
-std::uint64_t read_seed_option(const char* name, std::uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoull(text);
+TEST_F(ReplicaChangeExploration, NoStartLosesAnAcknowledgedTunnel) {
+  run_seeds(ChangeKind::kResize, 120);
 }
 
-TEST_F(ReplicaChangeExploration, NoStartLosesAnAcknowledgedTunnel) {
-  const std::uint64_t first_seed = read_seed_option("POMONA_LOG_FIRST_SEED", 0);
-  const std::uint64_t seed_count = read_seed_option("POMONA_LOG_SEED_COUNT", 120);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    run_seed(seed);
-    TearDown();
-  }
-  // Schedules that rarely write would check nothing.
-  EXPECT_TRUE(HasFailure() || write_count >= 5 * seed_count) << write_count;
-  RecordProperty("blocked_start_count", std::to_string(blocked_start_count));
+TEST_F(ReplicaChangeExploration, NoRevertedFileLosesAnAcknowledgedTunnel) {
+  run_seeds(ChangeKind::kReplace, 30);
 }
 
 }  // namespace

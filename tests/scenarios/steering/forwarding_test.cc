@@ -126,6 +126,23 @@ TEST_F(Forwarding, ChangeOfPrefixesKeepsTheLsp) {
   EXPECT_EQ(get_tunnel("a/video").spec.prefixes, expected.prefixes);
 }
 
+TEST_F(Forwarding, HeadEndForwardsItsPrefixesWhileItsCensusWaitsForADeadRouter) {
+  start_network(make_diamond());
+  for (const auto& replicas : std::vector<std::vector<std::string>>{{"b", "d"}, {"b"}}) {
+    RouterSettings settings = get_simulator().get_settings("a");
+    settings.replicas = replicas;
+    ASSERT_EQ(get_outcome(run_command("a", Reconfigure{settings})), "ok");
+    run_for(2s);
+  }
+  add_tunnel("a/video", video);
+  apply_action(KillRouterAction{"c"});
+  restart_router("a");
+  run_for(5s);
+  EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("waiting for routers c,"));
+  EXPECT_THAT(get_entries("a"), ElementsAre(testing::Field(&ForwardingEntry::prefixes, video.prefixes)));
+  apply_action(StartRouterAction{"c"});
+}
+
 TEST_F(Forwarding, PrefixesOfADownTunnelAreDropped) {
   start_diamond({1ms, 1ms, 1ms, 1ms});
   add_tunnel("a/video", video);

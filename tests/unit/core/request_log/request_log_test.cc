@@ -1,4 +1,5 @@
 #include "core/request_log/replica_session.h"
+#include "core/wire/handover.pb.h"
 #include "request_log_fixture.h"
 
 namespace pomona {
@@ -466,6 +467,17 @@ TEST_F(RequestLogTest, HintsLeaveTheLogToWritesWhileABatchIsUncommitted) {
   get_node(kOwner).is_disk_stalled = false;
   run_for(std::chrono::seconds(1));
   EXPECT_EQ(get_owner().get_entries().size(), kHintCount);
+}
+
+// Release 0.3.0 hands over none.
+TEST(RequestLogHandover, NeedsNoCensusWithoutAnOwnCopy) {
+  Context context;
+  RouterSettings settings{.name = "a", .replicas = {"b"}};
+  settings.links = {{.name = "ac", .neighbor = "c"}};
+  RequestLog log(context, settings, {});
+  ASSERT_TRUE(log.needs_census());
+  log.import_copies(wire::Handover());
+  EXPECT_FALSE(log.needs_census());
 }
 
 }  // namespace
