@@ -13,7 +13,7 @@ Such a tunnel is blocked, or has no planned bypass, for one of three causes:
 | --- | --- |
 | The plan left the last tunnels long bypasses, or none | [Small tunnels first](small-tunnels-first.md) |
 | After a site's loss, some routers followed a conduit's plan, and took the bandwidth of the site's | [A longer wait](failure-diagnosis.md#a-longer-wait-for-a-site) |
-| Requests of a burst, or searches of other tunnels, have taken the planned bandwidth | Open |
+| Requests of a burst, or searches of other tunnels, have taken the planned bandwidth | Open. [full-cuts.md](full-cuts.md) has later attempts |
 
 ## Options that were not adopted
 

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 void run_script(FuzzNetwork& network) {
   // The link bd has 30 Mbit/s free, so one of these is refused or takes a detour. The 5 Mbit/s that remain
-  // are under a third of the advertised figure, so the refusal also causes a scarcity report.
+  // are under half of the advertised figure, so the refusal also causes a scarcity report.
   network.submit_command("a", PutTunnel{"racing", {.tail_end = "d", .bandwidth_mbps = 25}});
   network.submit_command("b", PutTunnel{"racing", {.tail_end = "d", .bandwidth_mbps = 25}});
   network.submit_command(

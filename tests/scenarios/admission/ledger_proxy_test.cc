@@ -15,6 +15,7 @@ class WideCut : public Scenario {
 
   void SetUp() override {
     std::vector<ScenarioLink> links;
+    links.reserve(kHeadEndCount + 2 * kOwnerCount);
     for (int index = 0; index < kHeadEndCount; ++index) {
       links.push_back({fmt::format("h{}_m", index)});
     }
