@@ -18,7 +18,7 @@ constexpr std::size_t kMaxWaitingQueryCount = 1024;
 }  // namespace
 
 void LedgerProxy::handle_query(const wire::LedgerQuery& query) {
-  if (query.owners_size() != query.links_size() || waiting_queries_.size() == kMaxWaitingQueryCount ||
+  if (query.owners_size() != query.links_size() ||
       std::cmp_greater(query.links_size(), LedgerQueries::kMaxProxiedLinkCount)) {
     return;
   }
@@ -26,7 +26,8 @@ void LedgerProxy::handle_query(const wire::LedgerQuery& query) {
   for (int index = 0; index < query.links_size(); ++index) {
     waiting.directions.emplace_back(RouterId{query.owners(index)}, LinkId{query.links(index)});
   }
-  if (rounds_.empty() || rounds_.back().start_time + kMinRoundInterval <= context_.now.monotonic) {
+  if (rounds_.empty() || waiting_queries_.size() == kMaxWaitingQueryCount ||
+      rounds_.back().start_time + kMinRoundInterval <= context_.now.monotonic) {
     start_round();
   }
 }

@@ -223,7 +223,7 @@ bool TeDatabase::record_scarcity(RouterId owner, LinkId link, Mbps free_mbps, Ti
 }
 
 Duration TeDatabase::get_scarcity_lifetime() const {
-  return settings_.timers.bandwidth_pacing_interval * 3 / 2;
+  return get_max_ted_lag(settings_.timers);
 }
 
 void TeDatabase::handle_ledger_reply(const wire::LedgerReply& reply) {

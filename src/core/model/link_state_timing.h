@@ -44,6 +44,12 @@ constexpr Duration get_round_interval(const Timers& timers) {
   return timers.bandwidth_pacing_interval / 5;
 }
 
+// By this time after a ledger changed, every TED shows it: the change waits up to one pacing interval for its
+// record, and flooding takes less than half of one.
+constexpr Duration get_max_ted_lag(const Timers& timers) {
+  return timers.bandwidth_pacing_interval * 3 / 2;
+}
+
 // How long a search of the whole graph waits after a withdrawal, so that it takes no CPU time from the
 // restoration. Bandwidth records may wait for it, so it is a part of their pacing: 300 ms by default.
 constexpr Duration get_restoration_time(const Timers& timers) {

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "core/model/events.h"
+#include "core/model/link_state_timing.h"
 #include "core/model/setup_policy.h"
 #include "core/paths/path_query.h"
 #include "core/signaling/messages.h"
@@ -36,12 +37,6 @@ struct Lsp {
   TimePoint limit_update_time = kNever;  // When to assign the age limits once more.
   bool is_swap = false;  // It is diverse only from the LSPs that its partners activate in the same step.
 };
-
-// By this time after a ledger changed, every TED shows it: the change waits up to one pacing interval for its
-// record, and flooding takes less than half of one.
-inline Duration get_max_ted_lag(const Timers& timers) {
-  return timers.bandwidth_pacing_interval * 3 / 2;
-}
 
 // A setup that finds no path for this long has seen a current TED, and has had time to preempt.
 inline Duration get_refusal_delay(const Timers& timers) {
