@@ -8,8 +8,10 @@ namespace {
 // A flood has ended after this long without a further failure, and at the latest after kMaxFloodTime.
 constexpr Duration kMaxFloodGap = std::chrono::milliseconds(100);
 constexpr Duration kMaxFloodTime = std::chrono::milliseconds(500);
-// From its last failure. The flood of the topology records would take all cores from the repairs.
-constexpr Duration kRegionWithdrawalDelay = std::chrono::milliseconds(280);
+// The flood of the topology records would take all cores from the repairs. It waits this long, plus twice the
+// time of the flood of failures, which shows how late the routers are.
+constexpr Duration kRegionWithdrawalDelay = std::chrono::milliseconds(250);
+constexpr Duration kMaxRegionWithdrawalDelay = kRegionFailureLifetime * 3 / 4;
 // Each router spreads its repairs over the same rounds, which orders them across all routers.
 constexpr Duration kRoundInterval = std::chrono::milliseconds(20);
 constexpr std::size_t kRoundCount = 6;
@@ -50,7 +52,8 @@ void RegionRepair::update_state() {
 void RegionRepair::handle_new_failures() {
   const TimePoint time = std::min(context_.now.monotonic, start_time_ + kMaxFloodTime);
   if (is_region_large_) {
-    context_.overload.defer_withdrawals(time + kRegionWithdrawalDelay);
+    context_.overload.defer_withdrawals(
+        start_time_ + std::min(kRegionWithdrawalDelay + 2 * (time - start_time_), kMaxRegionWithdrawalDelay));
   }
   const bool is_enclosed = update_lost_routers();
   if (state_ == State::kAwaitingFailures && is_enclosed) {
