@@ -248,6 +248,7 @@ bool has_independent_failures(const Graph& graph, SrlgIndex& srlg_index,
 }
 
 // Each search starts at the far end of a failure, and ends at the first router that is known to be reachable.
+// A reporter is not: the PathErr of an abandoned repair names the link from its lost end.
 std::vector<NodeIndex> find_lost_routers(const Graph& graph, std::span<const LinkFailure> failures,
                                          NodeIndex own_node) {
   enum class Mark : std::uint8_t { kUnvisited, kReachable, kLost };
@@ -256,7 +257,6 @@ std::vector<NodeIndex> find_lost_routers(const Graph& graph, std::span<const Lin
   marks[own_node] = Mark::kReachable;
   for (const LinkFailure& failure : failures) {
     const Edge& edge = graph.get_edge(failure.edge);
-    marks[edge.from] = Mark::kReachable;
     if (edge.reverse != kNoEdge) {
       has_failed[failure.edge] = has_failed[edge.reverse] = true;
     }

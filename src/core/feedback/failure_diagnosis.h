@@ -38,7 +38,7 @@ bool is_answered(const Graph& graph, const LinkFailure& failure);
 bool has_independent_failures(const Graph& graph, SrlgIndex& srlg_index,
                               std::span<const LinkFailure> failures, std::size_t count);
 
-// Returns, in ascending order, the routers that `failures` separate from `own_node` and from all reporters.
+// Returns, in ascending order, the routers that `failures` separate from `own_node`.
 std::vector<NodeIndex> find_lost_routers(const Graph& graph, std::span<const LinkFailure> failures,
                                          NodeIndex own_node);
 

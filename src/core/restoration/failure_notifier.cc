@@ -14,6 +14,13 @@ constexpr Duration kFloodMemoryTime = std::chrono::seconds(10);
 constexpr Duration kFloodInterval = std::chrono::milliseconds(5);
 constexpr int kNotificationsPerWorkUnit = 2;
 
+// After a record has withdrawn `edge`, that of a lost far end still has the ID.
+std::uint64_t get_last_adjacency_id(const Graph& graph, EdgeIndex edge) {
+  const std::uint64_t adjacency_id = graph.get_details(edge).adjacency_id;
+  const EdgeIndex reverse = graph.get_edge(edge).reverse;
+  return adjacency_id != 0 || reverse == kNoEdge ? adjacency_id : graph.get_details(reverse).adjacency_id;
+}
+
 }  // namespace
 
 void FailureNotifier::handle_adjacency_down(LinkId link) {
@@ -21,7 +28,11 @@ void FailureNotifier::handle_adjacency_down(LinkId link) {
   const EdgeIndex edge = ted_.get_graph().find_edge(ted_.get_own_node(), link);
   if (edge != kNoEdge && ted_.get_graph().get_edge(edge).is_usable) {
     ted_.record_failure(edge);
-    is_flooding_ ? flood_failure(edge, kNoNode) : forward_failure(edge, kNoNode);
+    if (is_flooding_) {
+      flood_failure(edge, kNoNode);
+    } else {
+      forward_failure(edge, kNoNode);
+    }
   }
 }
 
@@ -31,8 +42,9 @@ void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link
     const NodeIndex sender = find_neighbor(arrival_link);
     for (const auto* notifications : {&frame.failures(), &frame.known_failures()}) {
       for (const wire::FailureNotification& notification : *notifications) {
-        if (const EdgeIndex edge = find_failed_edge(notification); edge != kNoEdge) {
-          flood_failure(edge, sender);
+        if (const EdgeIndex edge = find_failed_edge(notification);
+            edge != kNoEdge && flood_failure(edge, sender)) {
+          ted_.record_failure(edge);
         }
       }
     }
@@ -73,9 +85,8 @@ bool FailureNotifier::has_failures_to_flood() {
   std::vector<LinkFailure> failures;
   std::ranges::copy_if(ted_.get_failures(), std::back_inserter(failures), [&](const LinkFailure& failure) {
     const auto entry = flooded_adjacency_ids_.find(failure.edge);
-    const std::uint64_t adjacency_id = graph.get_details(failure.edge).adjacency_id;
-    // A record clears the ID.
-    return entry == flooded_adjacency_ids_.end() || (adjacency_id != 0 && entry->second != adjacency_id);
+    return entry == flooded_adjacency_ids_.end() ||
+           entry->second != get_last_adjacency_id(graph, failure.edge);
   });
   return has_independent_failures(graph, ted_.get_srlg_index(), failures, kMinSilentCauseCount);
 }
@@ -83,8 +94,7 @@ bool FailureNotifier::has_failures_to_flood() {
 void FailureNotifier::start_flooding() {
   is_flooding_ = true;
   flooded_adjacency_ids_.clear();
-  const std::span<const LinkFailure> known_failures = ted_.get_failures();
-  for (const LinkFailure& failure : std::vector(known_failures.begin(), known_failures.end())) {
+  for (const LinkFailure& failure : ted_.get_failures()) {
     flood_failure(failure.edge, kNoNode);
     if (failure.has_both_reports) {
       flood_failure(ted_.get_graph().get_edge(failure.edge).reverse, kNoNode);
@@ -92,14 +102,25 @@ void FailureNotifier::start_flooding() {
   }
 }
 
-void FailureNotifier::flood_failure(EdgeIndex edge, NodeIndex sender) {
-  const std::uint64_t adjacency_id = ted_.get_graph().get_details(edge).adjacency_id;
+// The records may be deferred on their further way.
+void FailureNotifier::flood_recorded_failures() {
+  for (const LinkFailure& failure : ted_.get_failures()) {
+    if (!ted_.get_graph().get_edge(failure.edge).is_usable) {
+      flood_failure(failure.edge, kNoNode);
+    }
+  }
+}
+
+bool FailureNotifier::flood_failure(EdgeIndex edge, NodeIndex sender) {
+  const std::uint64_t adjacency_id = get_last_adjacency_id(ted_.get_graph(), edge);
   if (std::exchange(flooded_adjacency_ids_[edge], adjacency_id) != adjacency_id) {
-    ted_.record_failure(edge);
     unflooded_failures_[edge].push_back(sender);
-  } else if (const auto entry = unflooded_failures_.find(edge); entry != unflooded_failures_.end()) {
+    return true;
+  }
+  if (const auto entry = unflooded_failures_.find(edge); entry != unflooded_failures_.end()) {
     entry->second.push_back(sender);
   }
+  return false;
 }
 
 void FailureNotifier::run_due_work() {
@@ -117,7 +138,7 @@ void FailureNotifier::run_due_work() {
       return entry->second;
     };
     for (const auto& [edge, senders] : failures) {
-      if (graph.get_edge(edge).is_usable && std::ranges::none_of(senders, has_notified_neighbor)) {
+      if (std::ranges::none_of(senders, has_notified_neighbor)) {
         pending_[graph.get_details(own_edge).link].push_back(make_notification(edge));
       }
     }
@@ -167,7 +188,7 @@ wire::FailureNotification FailureNotifier::make_notification(EdgeIndex edge) con
   wire::FailureNotification result;
   result.set_router(to_integer(graph.get_node(graph.get_edge(edge).from).id));
   result.set_link(to_integer(graph.get_details(edge).link));
-  result.set_adjacency_id(graph.get_details(edge).adjacency_id);
+  result.set_adjacency_id(get_last_adjacency_id(graph, edge));
   return result;
 }
 
@@ -260,6 +281,10 @@ void FailureNotifier::forward_failure(EdgeIndex edge, NodeIndex sender) {
   std::ranges::sort(receivers);
   receivers.erase(std::ranges::unique(receivers).begin(), receivers.end());
   const auto is_receiver = [&](NodeIndex neighbor) {
+    // Any neighbor may have lost another link to the same region.
+    if (sender == kNoNode && is_silence_open()) {
+      return true;
+    }
     return std::ranges::any_of(
                receivers, [&](NodeIndex node) { return ted_.get_srlg_index().share_site(node, neighbor); }) &&
            (sender == kNoNode || !is_covered(neighbor, sender));

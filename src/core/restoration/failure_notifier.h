@@ -26,6 +26,8 @@ class FailureNotifier {
   [[nodiscard]] bool has_failures_to_flood();
   // Between these two calls, the failures of the TED and all further ones go to every neighboring site.
   void start_flooding();
+  // Adds the failures of the TED that have arrived in topology records.
+  void flood_recorded_failures();
   void stop_flooding() { is_flooding_ = false; }
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const {
@@ -49,8 +51,8 @@ class FailureNotifier {
   [[nodiscard]] bool is_explained(EdgeIndex edge);
   [[nodiscard]] bool is_covered(NodeIndex receiver, NodeIndex sender);
   void forward_failure(EdgeIndex edge, NodeIndex sender);
-  // `sender` is kNoNode for an own link.
-  void flood_failure(EdgeIndex edge, NodeIndex sender);
+  // `sender` is kNoNode unless a neighbor has flooded the failure. Returns whether it is new to the flood.
+  bool flood_failure(EdgeIndex edge, NodeIndex sender);
   // Returns the working own edge of the least delay to each router of the own site, and to each other site,
   // of those for which `is_receiver` holds. Links that share one of `srlgs` come last.
   [[nodiscard]] EdgeList list_notified_edges(std::span<const GroupId> srlgs,

@@ -62,13 +62,13 @@ class SegmentRepair {
   // on it.
   [[nodiscard]] Mbps estimate_incoming_free_mbps(LinkId link, Priority priority) const;
   void abandon_hop(Hop& hop) { lifecycle_.tear_down_hop(hop); }
-  // Ends each Broken hop for which `is_lost` holds, without waiting for its timeout.
-  void fail_broken_hops(const std::function<bool(const Hop&)>& is_lost);
   // A router beyond `lost_links` has abandoned `lsp`, which ends unless a repair has taken it off them.
   // Returns false if this router has no hop that could tell the head-end.
   bool handle_abandoned_lsp(LspId lsp, std::span<const LinkId> lost_links, PlannedRoute planned_route);
   // The timeouts of Broken hops count from `time` at the earliest.
   void postpone_timeouts(TimePoint time) { wait_start_ = std::max(wait_start_, time); }
+  // Ends each Broken hop for which `is_lost` holds, without waiting for its timeout.
+  void fail_broken_hops(const std::function<bool(const Hop&)>& is_lost);
   // A message is about to end the state of `hop`. If that is Broken, the repairs of the other Broken hops are
   // more likely queued than lost.
   void record_progress(const Hop& hop);

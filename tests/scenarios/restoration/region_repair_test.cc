@@ -19,10 +19,10 @@ class RegionRepairs : public Scenario {
     for (int line = 0; line < kSideLength; ++line) {
       const std::uint32_t metric = is_in_region(line) ? 10 : 30;
       for (int index = 0; index + 1 < kSideLength; ++index) {
-        links.push_back(
-            {.name = get_router(line, index) + "_" + get_router(line, index + 1), .metric = metric});
-        links.push_back(
-            {.name = get_router(index, line) + "_" + get_router(index + 1, line), .metric = metric});
+        for (const std::string& name : {get_router(line, index) + "_" + get_router(line, index + 1),
+                                        get_router(index, line) + "_" + get_router(index + 1, line)}) {
+          links.push_back({.name = name, .metric = metric, .srlgs = {name}});
+        }
       }
     }
     start_network(links);
@@ -105,6 +105,19 @@ TEST_F(RegionRepairs, LargeTunnelsOfAllRoutersPrecedeTheSmallOnes) {
     EXPECT_EQ(event.state, TunnelState::kUp) << row;
     EXPECT_EQ(event.cause, ChangeCause::kRestoration) << row;
   }
+  apply_to_region<ResumeRouterAction>();
+}
+
+TEST_F(RegionRepairs, PlansWaitUntilTheTunnelsHaveSettled) {
+  add_tunnel("r30/through", {.tail_end = "r37", .bandwidth_mbps = 500});
+  wait_for_convergence();
+  const std::uint64_t plan_count = sum_counter("plans_computed");
+
+  apply_to_region<PauseRouterAction>();
+  run_for(4s);
+  EXPECT_EQ(sum_counter("plans_computed"), plan_count);
+  run_for(11s);
+  EXPECT_GT(sum_counter("plans_computed"), plan_count);
   apply_to_region<ResumeRouterAction>();
 }
 

@@ -158,6 +158,66 @@ TEST_F(SiteDiagnosisTest, TheOwnSiteIsSuspectedUntilAnotherSiteReports) {
   EXPECT_THAT(diagnose(direct_failures).suspects, ElementsAre(make_group_id("north"), make_group_id("east")));
 }
 
+// The survivors s0 to s9 form a line, and so do the routers r0 to r9. A link joins sN to rN.
+class RegionDiagnosisTest : public testing::Test {
+ protected:
+  static constexpr int kLineLength = 10;
+
+  RegionDiagnosisTest() {
+    std::map<std::string, std::vector<AdvertisedLink>> links_by_router;
+    const auto add_link = [&](const std::string& first, const std::string& second) {
+      links_by_router[first].push_back(
+          {{.name = first + second, .neighbor = second, .delay = Duration(1000)}, 1});
+      links_by_router[second].push_back(
+          {{.name = first + second, .neighbor = first, .delay = Duration(1000)}, 1});
+    };
+    for (int index = 0; index < kLineLength; ++index) {
+      add_link(get_name("s", index), get_name("r", index));
+      for (const char* line : {"s", "r"}) {
+        if (index > 0) {
+          add_link(get_name(line, index - 1), get_name(line, index));
+        }
+      }
+    }
+    for (const auto& [router, links] : links_by_router) {
+      graph.set_router(router, links);
+    }
+    for (int index = 0; index < kLineLength; ++index) {
+      const LinkId link = make_link_id(get_name("s", index) + get_name("r", index));
+      failures.push_back({graph.find_edge(find_node(get_name("s", index)), link), kFailureTime});
+    }
+  }
+
+  static std::string get_name(const char* line, int index) { return line + std::to_string(index); }
+  NodeIndex find_node(const std::string& router) { return graph.find_node(make_router_id(router)); }
+  FailureDiagnosis diagnose() { return diagnose_failures(graph, srlg_index, failures, find_node("s0")); }
+
+  Graph graph;
+  SrlgIndex srlg_index{graph};
+  std::vector<LinkFailure> failures;
+};
+
+TEST_F(RegionDiagnosisTest, RoutersAreLostOnceAllLinksToThemHaveFailed) {
+  EXPECT_THAT(diagnose().lost_routers,
+              testing::AllOf(testing::SizeIs(kLineLength), testing::Contains(find_node("r4"))));
+
+  failures.pop_back();
+  EXPECT_TRUE(diagnose().is_region_loss);
+  EXPECT_THAT(diagnose().lost_routers, IsEmpty());
+}
+
+TEST_F(RegionDiagnosisTest, AFailureThatIsNamedFromItsLostEndCountsToo) {
+  failures.back().edge = graph.get_edge(failures.back().edge).reverse;
+  EXPECT_THAT(diagnose().lost_routers, testing::SizeIs(kLineLength));
+}
+
+TEST_F(RegionDiagnosisTest, FailuresThatBothEndsReportAreNoRegion) {
+  for (LinkFailure& failure : failures) {
+    failure.has_both_reports = true;
+  }
+  EXPECT_FALSE(diagnose().is_region_loss);
+}
+
 TEST(SrlgIndexTest, SitesFollowTheDeclaredDelays) {
   const auto make_link = [](const char* name, const char* neighbor, int delay_us) {
     return AdvertisedLink{.settings = {.name = name, .neighbor = neighbor, .delay = Duration(delay_us)},
