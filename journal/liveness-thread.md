@@ -19,7 +19,7 @@ A throwaway prototype had compared the options on 152 routers on one core, of wh
 - **The thread is raised, and the loop is not lowered.** Nice 19 would give a loop 1.5% of the weight of any other process in its group, routers of 0.3.0 during an upgrade included, and it survives `execve`. The price is that an unprivileged router gets no priority. It then keeps the loop's graces. The table below has one run of that case.
 - **A second socket on the same port.** A classic BPF program of three instructions sorts datagrams by the highest bit of the sequence number. A second port would need new firewall rules. With one socket, either the loop's datagrams wait for the thread's next pass, or a loop that is preempted after `recvmmsg` holds the thread's.
 - **Tags count for each label,** so most take one byte. They restart at 0 with each connection, which spares the handover and the upgrade from 0.3.0 any new field.
-- **The loop's path stays** for neighbors of version 3, links without UDP, slow or lossy links, lists of over 8,192 ages, and short timers. So stall notices, the lease graces and the lowered age limits are bypassed where the threads are punctual, but not deleted. Deleting them needs the thread to take over the send window's pacing of ages and the heartbeats of short timers.
+- **The loop's path stayed at first** for all but fast links with short lists and the default timers. [one-keepalive-sender.md](one-keepalive-sender.md) has what the thread took over later.
 - **SIGSTOP** goes to the main thread, which may wait for a core while the liveness thread keeps sending. The thread waits with a signal mask that differs from its own, which makes the kernel look for pending signals.
 
 ## Measurements
