@@ -156,10 +156,13 @@ LivenessOutput LivenessAgent::run_pass(TimePoint now, const LoopState& loop) {
 
 RouterLag LivenessAgent::measure_lag(TimePoint now, const LoopState& loop) {
   const TimePoint due_time = std::min(planned_time_, now);
-  average_lag_ += (std::min(now - due_time, kMaxEvidenceAge) - average_lag_) / 8;
+  // One stall counts only for the peak, whose grace is far smaller.
+  const Duration lag = std::min(now - due_time, kMaxEvidenceAge);
+  average_lag_ += (std::min(lag, std::exchange(last_lag_, lag)) - average_lag_) / 8;
   peak_lag_.record_wakeup(due_time, now);
   return {.silence_grace = peak_lag_.get_grace(),
-          .max_lease_grace = kMaxGracePerThreadLag * std::max(average_lag_ - kToleratedThreadLag, Duration{}),
+          .max_lease_grace =
+              std::max(kMaxGracePerThreadLag * (average_lag_ - kToleratedThreadLag), peak_lag_.get_grace()),
           .is_loop_late = loop.due_time < now - Timers{}.keepalive_interval / 2};
 }
 

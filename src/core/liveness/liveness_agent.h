@@ -82,6 +82,7 @@ class LivenessAgent {
   TimePoint earliest_pass_time_;
   TimePoint planned_time_ = kNever;  // For which the last pass has planned the next one.
   Duration average_lag_{};
+  Duration last_lag_{};
   KeepaliveLag peak_lag_;
   TimePoint saturated_until_ = TimePoint::min();
 };

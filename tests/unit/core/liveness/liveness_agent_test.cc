@@ -190,6 +190,20 @@ TEST_F(LivenessAgentTest, SlowLinkGetsDatagramsOnlyWhileALoopIsLate) {
   EXPECT_TRUE(upstream.sent_datagrams.empty() && downstream.sent_datagrams.empty());
 }
 
+TEST_F(LivenessAgentTest, OneLatePassPermitsAFarSmallerGraceThanASeries) {
+  const auto run_late_pass = [this] {
+    now = upstream.agent.update_deadline() + 30ms;
+    run_for(1ms);
+  };
+  run_for(1s);
+  run_late_pass();
+  EXPECT_LT(upstream.session.max_grace.load(), 500ms);
+  for (int count = 0; count < 4; ++count) {
+    run_late_pass();
+  }
+  EXPECT_GT(upstream.session.max_grace.load(), 4s);
+}
+
 TEST_F(LivenessAgentTest, LostDatagramMakesTheLoopsSendAgesToo) {
   run_for(1s);
   downstream.is_cut = true;
