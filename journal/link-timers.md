@@ -93,3 +93,42 @@ They also allow only 50 ms of link delay, so the default would have to follow ea
 
 Not built: a suspicion that moves the tunnels while the adjacency stays. Segment repair needs a lost link, so these would be moves by the head-ends, and a drain of such a conduit takes 400 to 560 ms.
 After a suspicion at 250 ms, that is no sooner than 200 and 500.
+
+## With the liveness thread
+
+The [liveness thread](one-keepalive-sender.md) now sends the heartbeats and times the silence, so no lag of a loop lengthens a short hold time or ends its adjacency. What remains is the link's own tolerance.
+The simulator measured it on a link of 5 ms, in steps of 10 ms with 12 phases each. All figures are in ms:
+
+| Timers | Slowest detection | Longest pause of a process | Longest sudden queue | Losses in an hour with 5% of packet loss |
+| --- | --- | --- | --- | --- |
+| **200 and 800** | 770 | 600 | 600 | 0 |
+| 200 and 500 | 484 | 300 | 290 | 0 |
+| 100 and 400 | 388 | 300 | 300 | 0 |
+| 20 and 280 | 273 | 260 | 250 | 0 |
+| 80 and 240 | 234 | 160 | 150 | 0 |
+
+Real processes at `-O1`, one run each beside builds. No run lost an adjacency without a fault:
+
+| Network | Timers | p99 of the silent cuts, ms | Idle cores |
+| --- | --- | --- | --- |
+| 600 routers, 16 cores | 200 and 800 | 818 | 1.2 |
+| | 80 and 240 | 254 | 1.8 |
+| 152 routers, 8 cores | 200 and 800 | 816 to 824 | 0.25 |
+| | 80 and 240 | 259 to 273 | 0.48 |
+| 152 routers, 2 cores | 200 and 800 | 943 to 1,815 | 0.23 |
+| | 80 and 240 | 409 to 460 | 0.40 |
+
+The optimized 0.3.0 also lost none in the last case, and took 323 to 401 ms. So the thread's gain for short timers shows only with longer waits of the loops, as in `LivenessThreadTest.ShortTimersOutlastLateLoopsAndIgnoreTheirLag`.
+
+**The target of 300 ms is met by 80 and 240, but not safely, so the defaults stay.** A paused process is as silent as a cut link, and the scenarios require an adjacency to survive pauses of 500 ms.
+So no default can be under 500 ms and an interval. 20 and 280 would pass the queue of 250 ms within the target, but not those pauses, and cost ten times the keepalives.
+
+Evidence that tells a cut from a delay was considered, and not built:
+
+| Evidence | What it excludes | What remains |
+| --- | --- | --- |
+| A third router confirms that the neighbor runs | A pause | A queue. With ticks of 200 ms, that needs 450 ms and the repair, and about 700 ms if datagrams were lost just before it |
+| The neighbor's kernel acknowledges a TCP segment | A pause of the process, but not of its host | A queue, now in both directions: 500 ms after the probe |
+| Several links of a conduit fall silent together | A pause of one router | A queue at their shared bottleneck, and a paused host |
+
+Nothing tells a queue from a cut before the queue has delivered. Only repairs that start on a suspicion, and keep the adjacency and the LSPs that find no bypass, could reach 300 ms with these timers. That needs a new state of a hop.
