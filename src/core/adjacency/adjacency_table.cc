@@ -6,11 +6,6 @@
 #include <utility>
 
 namespace pomona {
-namespace {
-
-constexpr Duration kDigestExchangeTime = std::chrono::milliseconds(1500);
-
-}  // namespace
 
 AdjacencyTable::AdjacencyTable(Context& context, const RouterSettings& settings) : context_(context) {
   reconfigure(settings);
@@ -229,7 +224,7 @@ void AdjacencyTable::expire_leases() {
   }
 }
 
-bool AdjacencyTable::run_timers(bool may_advance, UnixTime database_change_time) {
+bool AdjacencyTable::run_timers(bool may_advance) {
   // A tick ends a batch, so a router that batches would otherwise send up to twice as many.
   const Duration max_advance = keepalive_interval_ / (context_.overload.is_batching() ? 4 : 2);
   if (context_.now.monotonic + (may_advance ? max_advance : Duration{}) < next_tick_) {
@@ -238,13 +233,9 @@ bool AdjacencyTable::run_timers(bool may_advance, UnixTime database_change_time)
   context_.overload.record_tick(next_tick_, context_.now.monotonic);
   const LeaseGrace grace = context_.overload.get_lease_grace();
   next_tick_ = context_.now.monotonic + keepalive_interval_;
-  // Keepalives carry the records that wait for a frame, and the digests that show a lost one.
-  const bool is_changing = std::exchange(database_change_time_, database_change_time) != database_change_time;
-  digest_exchange_end_ = is_changing ? context_.now.monotonic + kDigestExchangeTime : digest_exchange_end_;
-  const bool needs_digests = context_.now.monotonic < digest_exchange_end_;
   needs_stall_notices_ = false;
   for (Adjacency& adjacency : adjacencies_) {
-    const bool may_skip = !needs_digests && adjacency.may_skip_keepalive(context_.now.monotonic);
+    const bool may_skip = adjacency.may_skip_keepalive(context_.now.monotonic);
     adjacency.handle_keepalive_tick(grace, context_.overload.is_batching());
     needs_stall_notices_ |= adjacency.get_protocol_version() == wire::PROTOCOL_VERSION_0_3;
     if (may_skip) {

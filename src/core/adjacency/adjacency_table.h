@@ -39,8 +39,7 @@ class AdjacencyTable {
   void expire_leases();
   // Returns whether a keepalive tick has passed.
   // With `may_advance`, a tick runs up to half of its interval early.
-  // After a new `database_change_time`, the next ticks send keepalives on every link.
-  bool run_timers(bool may_advance = false, UnixTime database_change_time = {});
+  bool run_timers(bool may_advance = false);
   [[nodiscard]] TimePoint get_next_deadline() const;
   // See Router::get_stall_timeout.
   [[nodiscard]] Duration get_stall_timeout() const;
@@ -83,8 +82,6 @@ class AdjacencyTable {
   bool has_delay_change_ = false;
   bool needs_stall_notices_ = false;
   TimePoint next_tick_ = kNever;
-  UnixTime database_change_time_;  // At the last tick.
-  TimePoint digest_exchange_end_;
   KeepaliveLag lag_;
   TimePoint earliest_expiry_ =
       kNever;  // A lower bound, since only a wake-up for keepalives or a frame shortens leases.

@@ -146,6 +146,11 @@ bool Flooder::needs_frame(LinkId link) const {
          (match->is_flush_due.topology || match->is_flush_due.bandwidth);
 }
 
+bool Flooder::needs_keepalive(const FloodingNeighbor& neighbor) const {
+  return !neighbor.is_digest_due || neighbor.sent_digests.topology != digests_.topology ||
+         neighbor.sent_digests.bandwidth != digests_.bandwidth;
+}
+
 bool Flooder::fill_frame(LinkId link, wire::Frame& frame, std::ptrdiff_t max_bytes) {
   FloodingNeighbor* neighbor = synchronizer_.find_neighbor(link);
   if (neighbor == nullptr || !neighbor->is_writable) {
@@ -155,6 +160,7 @@ bool Flooder::fill_frame(LinkId link, wire::Frame& frame, std::ptrdiff_t max_byt
     wire::Digests& digests = *frame.mutable_flooding()->mutable_digests();
     digests.set_topology(digests_.topology);
     digests.set_bandwidth(digests_.bandwidth);
+    neighbor->sent_digests = digests_;
   }
   const bool has_records =
       (!is_idle() && fill_records(*neighbor, frame, std::min(max_bytes, kFrameBudgetBytes))) ||

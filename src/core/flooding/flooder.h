@@ -38,6 +38,9 @@ class Flooder {
     return tracker_.get_topology().get_role(link) != FloodingRole::kNone;
   }
   [[nodiscard]] bool needs_frame(LinkId link) const;
+  // Follows a keepalive tick: whether `neighbor` lacks the present digests, or records wait for any frame to
+  // it.
+  [[nodiscard]] bool needs_keepalive(const FloodingNeighbor& neighbor) const;
   // Returns whether it added more than digests. The last record may exceed `max_bytes`.
   bool fill_frame(LinkId link, wire::Frame& frame, std::ptrdiff_t max_bytes);
   [[nodiscard]] TimePoint get_next_deadline() const;

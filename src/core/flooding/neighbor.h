@@ -27,6 +27,7 @@ struct FloodingNeighbor {
   LinkId link{};
   bool is_writable = true;
   bool is_digest_due = false;
+  PerKind<std::uint64_t> sent_digests{};
   bool has_announced_topology = false;  // Its first summary has ended.
   bool has_skipped_bandwidth = false;   // Topology records filled the last frame.
   bool is_source = false;               // This router has accepted its offer of a summary.

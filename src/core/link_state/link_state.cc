@@ -212,8 +212,7 @@ std::uint64_t LinkState::get_adjacency_id(LinkId link) const {
 }
 
 bool LinkState::run_keepalive_timer(bool may_advance) {
-  modules_->has_unhandled_tick |=
-      modules_->adjacencies.run_timers(may_advance, modules_->database.get_change_time());
+  modules_->has_unhandled_tick |= modules_->adjacencies.run_timers(may_advance);
   return modules_->has_unhandled_tick;
 }
 
@@ -239,7 +238,13 @@ bool LinkState::run_flooding_timers() {
     modules_->originator.handle_delay_changed();
   }
   modules_->originator.run_timers();
-  modules_->flooder.run_timers(std::exchange(modules_->has_unhandled_tick, false));
+  const bool is_tick = std::exchange(modules_->has_unhandled_tick, false);
+  modules_->flooder.run_timers(is_tick);
+  for (const FloodingNeighbor& neighbor : modules_->flooder.get_synchronizer().get_neighbors()) {
+    if (is_tick && modules_->flooder.needs_keepalive(neighbor)) {
+      request_keepalive(neighbor.link);
+    }
+  }
   return get_graph().get_versions() != old_versions ||
          modules_->originator.get_record_count() != old_record_count;
 }
