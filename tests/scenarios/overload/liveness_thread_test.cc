@@ -119,6 +119,20 @@ TEST_F(LivenessThreadTest, IdleLoopsOnlyRepeatTheirDigests) {
   }
 }
 
+TEST_F(LivenessThreadTest, LoopsSendTheDigestsOnceForEachChange) {
+  start_chain(2);
+  run_for(5s);
+  const std::uint64_t initial_count = get_counter("c", "keepalives_sent");
+  for (int index = 0; index < 10; ++index) {
+    add_tunnel("a/u" + std::to_string(index), {.tail_end = "b", .bandwidth_mbps = 50});
+    run_for(2s);
+  }
+  // 20 s have 100 ticks.
+  EXPECT_LE(get_counter("c", "keepalives_sent") - initial_count, 30);
+  EXPECT_GE(get_counter("c", "keepalives_sent") - initial_count, 10);
+  EXPECT_EQ(get_counter("c", "resynchronizations"), 0);
+}
+
 TEST_F(LivenessThreadTest, LateHeadEndFindsRecentEvidence) {
   start_chain(3);
   stall_loops("a", 5s);
