@@ -20,6 +20,7 @@ constexpr Duration kSaturatedRetryInterval = milliseconds(100);
 constexpr Duration kMaxCatchUpTime = kEvidenceSlack + kMaxWakeupDelay;
 constexpr Duration kToleratedThreadLag = milliseconds(2);
 constexpr int kMaxGracePerThreadLag = 1000;
+constexpr Duration kLeaseSlack = Timers{}.hold_time - Timers{}.keepalive_interval;
 // A loop this late for its report of expired evidence is urgent.
 constexpr Duration kUrgentReportLag = milliseconds(10);
 
@@ -161,8 +162,8 @@ RouterLag LivenessAgent::measure_lag(TimePoint now, const LoopState& loop) {
   average_lag_ += (std::min(lag, std::exchange(last_lag_, lag)) - average_lag_) / 8;
   peak_lag_.record_wakeup(due_time, now);
   return {.silence_grace = peak_lag_.get_grace(),
-          .max_lease_grace =
-              std::max(kMaxGracePerThreadLag * (average_lag_ - kToleratedThreadLag), peak_lag_.get_grace()),
+          .max_lease_grace = std::max({kMaxGracePerThreadLag * (average_lag_ - kToleratedThreadLag),
+                                       peak_lag_.get_grace() - kLeaseSlack, Duration{}}),
           .is_loop_late = loop.due_time < now - Timers{}.keepalive_interval / 2};
 }
 

@@ -190,14 +190,14 @@ TEST_F(LivenessAgentTest, SlowLinkGetsDatagramsOnlyWhileALoopIsLate) {
   EXPECT_TRUE(upstream.sent_datagrams.empty() && downstream.sent_datagrams.empty());
 }
 
-TEST_F(LivenessAgentTest, OneLatePassPermitsAFarSmallerGraceThanASeries) {
+TEST_F(LivenessAgentTest, SeriesOfLatePassesPermitsAGraceButOneDoesNot) {
   const auto run_late_pass = [this] {
     now = upstream.agent.update_deadline() + 30ms;
     run_for(1ms);
   };
   run_for(1s);
   run_late_pass();
-  EXPECT_LT(upstream.session.max_grace.load(), 500ms);
+  EXPECT_EQ(upstream.session.max_grace.load(), 0ms);
   for (int count = 0; count < 4; ++count) {
     run_late_pass();
   }
