@@ -115,7 +115,7 @@ Real processes at `-O1`, one run each beside builds. No run lost an adjacency wi
 | | 80 and 240 | 254 | 1.8 |
 | 152 routers, 8 cores | 200 and 800 | 816 to 824 | 0.25 |
 | | 80 and 240 | 259 to 273 | 0.48 |
-| 152 routers, 2 cores | 200 and 800 | 943 to 1,815 | 0.23 |
+| 152 routers, 2 cores | 200 and 800 | 945 to 988 | 0.23 |
 | | 80 and 240 | 409 to 460 | 0.40 |
 
 The optimized 0.3.0 also lost none in the last case, and took 323 to 401 ms. So the thread's gain for short timers shows only with longer waits of the loops, as in `LivenessThreadTest.ShortTimersOutlastLateLoopsAndIgnoreTheirLag`.
