@@ -28,5 +28,8 @@ The table is for `96026b8b`, before a lost region's records waited for its repai
 | **32** | 8,300; 64 | 1,739 | 33,700; 253 | 215 |
 | 16 | 7,200; 49 | 1,618 | 31,600; 250 | 214 |
 
+Once those records waited (`f82db70e`), the gain in the loss was small: 97% after 1,310 ms instead of 1,341, with 4,900 frames instead of 8,800. The return took 32,700 frames instead of 63,200, and the 20 s took 1% less CPU time.
+No run on real processes isolates the change.
+
 16 would include a site's failure. In `FloodingCostTest`, 100 cut links cost 1.6 copies of each record for each router instead of 4.4, and their repair 1.5 instead of 2.8.
 Most of what remains of a return is its routers' loading of the database, with a summary on each of their links.
