@@ -77,7 +77,7 @@ Both preceded the last two of the unmeasured changes above. Their burst was stil
 
 | Option | Result |
 | --- | --- |
-| Rounds by size alone, or with a higher priority weighted by 2 to 8 | Up to 17 points more at 800 ms, and none at 1,000. Small tunnels of a high priority then preempt: 336 victims against 15 |
+| Rounds by size alone, or with a higher priority weighted by 2 to 8 | Up to 19 points more at 800 ms, and none at 1,000. Small tunnels of a high priority then preempt: 336 victims against 15 |
 | 5 to 12 rounds, of 12 to 40 ms; a pause before the last ones | Within 2 points at 1,000 ms |
 | A flood interval of 0, 2 or 15 ms instead of 5 | 97% came 78, 52 and 374 ms later |
 | Full links and assumed reservations that expire after 50 to 80 ms; no assumed reservations; 32 or 64 searches for a repair; other costs for hops and narrow links | Within 2 points |

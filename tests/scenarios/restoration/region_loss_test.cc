@@ -64,6 +64,41 @@ class RegionLoss : public Scenario {
     }
   }
 
+  // The tunnel a/t takes the line from a to r, whose last link is qr. Each router of the line r-s-...-z has a
+  // link from q, and all but the last are full although no record says so. Returns s to z.
+  std::vector<std::string> start_blocked_bypasses() {
+    std::vector<ScenarioLink> links;
+    std::vector<std::string> bypass_routers;
+    for (char router = 'a'; router < 'z'; ++router) {
+      const std::string next(1, static_cast<char>(router + 1));
+      links.push_back({router + next});
+      if (router >= 'r') {
+        links.push_back({"q" + next});
+        bypass_routers.push_back(next);
+      }
+    }
+    start_network(links);
+    add_tunnel("a/t", {.tail_end = "r", .bandwidth_mbps = 600});
+    wait_for_convergence();
+    edit_frames([](wire::Frame& frame) {
+      if (frame.flooding().has_bandwidth()) {
+        frame.mutable_flooding()->clear_bandwidth();
+      }
+    });
+    for (const std::string& router : std::span(bypass_routers).first(bypass_routers.size() - 1)) {
+      add_tunnel("q/" + router, {.tail_end = router, .bandwidth_mbps = 600});
+    }
+    return bypass_routers;
+  }
+
+  std::uint64_t count_reroutes(const std::vector<std::string>& bypass_routers) {
+    std::uint64_t reroute_count = 0;
+    for (const std::string& router : bypass_routers) {
+      reroute_count += get_status(router).counters.at("repairs_rerouted");
+    }
+    return reroute_count;
+  }
+
   int query_count = 0;
 };
 
@@ -139,45 +174,39 @@ TEST_F(RegionLoss, LateHeadEndReportsABrokenPathLongBeforeTheDeadline) {
   }
 }
 
-// The tunnel takes the line from a to r, whose last link qr fails. Each router of the line r-s-...-z has a
-// link from q, and all but the last are full although no record says so.
 TEST_F(RegionLoss, LateRoutersLeaveALongRepairToTheHeadEnd) {
   for (const bool is_late : {false, true}) {
-    std::vector<ScenarioLink> links;
-    std::vector<std::string> bypass_routers;
-    for (char router = 'a'; router < 'z'; ++router) {
-      const std::string next(1, static_cast<char>(router + 1));
-      links.push_back({router + next});
-      if (router >= 'r') {
-        links.push_back({"q" + next});
-        bypass_routers.push_back(next);
-      }
-    }
-    start_network(links);
-    add_tunnel("a/t", {.tail_end = "r", .bandwidth_mbps = 600});
-    wait_for_convergence();
-    edit_frames([](wire::Frame& frame) {
-      if (frame.flooding().has_bandwidth()) {
-        frame.mutable_flooding()->clear_bandwidth();
-      }
-    });
-    for (const std::string& router : std::span(bypass_routers).first(bypass_routers.size() - 1)) {
-      add_tunnel("q/" + router, {.tail_end = router, .bandwidth_mbps = 600});
-    }
+    const std::vector<std::string> bypass_routers = start_blocked_bypasses();
     run_with_late_routers(3s, is_late ? bypass_routers : std::vector<std::string>());
 
     cut_link("qr");
     run_for(1s);
 
-    std::uint64_t reroute_count = 0;
-    for (const std::string& router : bypass_routers) {
-      reroute_count += get_status(router).counters.at("repairs_rerouted");
-    }
-    EXPECT_EQ(reroute_count, is_late ? 4 : 7);
+    EXPECT_EQ(count_reroutes(bypass_routers), is_late ? 4 : 7);
     EXPECT_THAT(get_path("a/t"), testing::Contains("qz"));
     edit_frames([](wire::Frame& /*frame*/) {});
     TearDown();
   }
+}
+
+// The repair waits at s, until the other routers have long had the record of its failure.
+TEST_F(RegionLoss, LateRoutersAbandonTheRepairOfAnOldFailure) {
+  const std::vector<std::string> bypass_routers = start_blocked_bypasses();
+  const std::vector<std::string> further_routers(bypass_routers.begin() + 1, bypass_routers.end());
+  run_with_late_routers(3s, further_routers);
+
+  apply_action(PauseRouterAction{"a"});  // Its new LSP would fill the bypass.
+  apply_action(PauseRouterAction{"s"});
+  cut_link("qr");
+  run_with_late_routers(500ms, further_routers);
+  apply_action(ResumeRouterAction{"s"});
+  run_with_late_routers(80ms, further_routers);
+  apply_action(ResumeRouterAction{"a"});
+  run_for(1s);
+
+  EXPECT_EQ(count_reroutes(further_routers), 0);
+  EXPECT_EQ(get_status("t").counters.at("repairs_abandoned"), 1);
+  edit_frames([](wire::Frame& /*frame*/) {});
 }
 
 }  // namespace

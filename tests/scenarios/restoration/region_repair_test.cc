@@ -1,6 +1,7 @@
 // The repairs after the silent loss of many routers. See journal/machine-loss-repairs.md.
 #include <fmt/core.h>
 
+#include "core/wire/frame.pb.h"
 #include "scenario.h"
 
 namespace pomona {
@@ -87,7 +88,7 @@ TEST_F(RegionRepairs, LspsWithALostEndReleaseTheirBandwidthAtOnce) {
 }
 
 // The four rows around the region hold one large tunnel each, and only if the small ones leave them the room.
-TEST_F(RegionRepairs, LargeTunnelsOfAllRoutersPrecedeTheSmallOnes) {
+TEST_F(RegionRepairs, EachLargeTunnelGetsARowAroundTheRegion) {
   for (int row = 2; is_in_region(row); ++row) {
     for (int index = 0; index < 5; ++index) {
       add_tunnel(fmt::format("{}/small{}", get_router(row, 0), index),
@@ -135,6 +136,43 @@ TEST_F(RegionRepairs, RegionThatResumesBeforeAllLeasesExpireGetsItsTunnelsBack) 
     EXPECT_TRUE(get_tunnel("r40/through").is_up) << pause.count();
   }
   EXPECT_GT(sum_counter("region_losses"), 0);
+}
+
+// The records are lost, and notifications arrive after the flood has ended, as they do among late routers.
+TEST_F(RegionRepairs, LateNotificationsStartNoSecondFlood) {
+  // A router without LSPs sends its record instead of a notification.
+  for (int line = 2; is_in_region(line); ++line) {
+    add_tunnel(get_router(line, 0) + "/row", {.tail_end = get_router(line, 7), .bandwidth_mbps = 10});
+    add_tunnel(get_router(0, line) + "/column", {.tail_end = get_router(7, line), .bandwidth_mbps = 10});
+  }
+  wire::Frame flooded;
+  bool repeats_flood = false;
+  get_network().set_output_hook([&](const std::string& /*router*/, Output& output) {
+    for (LinkFrame& link_frame : output.link_frames) {
+      wire::Frame frame;
+      frame.ParseFromString(link_frame.bytes);
+      if (frame.flooding().has_topology()) {
+        frame.mutable_flooding()->clear_topology();
+      }
+      if (repeats_flood && frame.has_signaling()) {
+        *frame.mutable_failures() = flooded.failures();
+        *frame.mutable_repair_feedback() = flooded.repair_feedback();
+      } else if (!repeats_flood && frame.failures_size() > flooded.failures_size()) {
+        flooded = frame;
+      }
+      link_frame.bytes = frame.SerializeAsString();
+    }
+  });
+  apply_to_region<PauseRouterAction>();
+  run_for(2500ms);
+  ASSERT_EQ(get_status("r01").counters.at("region_losses"), 1);
+
+  repeats_flood = true;
+  add_tunnel("r00/t", {.tail_end = "r01", .bandwidth_mbps = 10});
+
+  EXPECT_EQ(get_status("r01").counters.at("region_losses"), 1);
+  get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
+  apply_to_region<ResumeRouterAction>();
 }
 
 TEST_F(RegionRepairs, OneSilentRouterIsNoRegion) {
