@@ -20,6 +20,74 @@ Each cell has the p99 restoration time in ms of three runs, in their order. No r
 | `c728e622`, just after the liveness thread was enabled | 49, 45, 49 | 151, 122, 135 | 97, 88, 89 | 94, 90, 90 | 565, 559, 555 |
 | 0.3.0, again | 40, 31, 35 | 72, 73, 74 | 47, 40, 46 | 56, 42, 52 | 478, 468, 498 |
 | `3f9678bb`, in which the loop wakes no thread during a repair window | 39, 38, 33 | 78, 96, 91 | 53, 58, 60 | 74, 70, 72 | 555, 564, 553 |
+| 0.3.0, on EPYC cores | 35, 31, 37 | 69, 72, 76 | 47, 45, 52 | 55, 141, 58 | 496, 553, 500 |
+| `9d073503`, with all changes below but the digests | 34, 33, 42 | 73, 89, 80 | 68, 53, 75 | 61, 63, 57 | 534, 539, 545 |
 
-The [liveness thread](liveness-thread.md) is the likely cause, but no run has isolated it from the other corrections. Its three later changes were not timed one by one.
-The medians of the slow cases remain 25 to 38% above the release's, and the CPU time 16%. The next step is to bisect, and to profile the router's loss in the burst.
+The host took 518 s from the second of those runs of 0.3.0, and 37 s from the third of `9d073503`. Idle, with 40,000 tunnels, they needed 0.87, 0.83 and 0.84 cores, and 1.08, 1.05 and 1.24.
+**So the table is not yet back at the release's figures:** by the medians, the CPU time is 8% higher, the site 11%, the conduit in the burst 45% and the idle cost 29%.
+
+## Which correction costs what
+
+One run of each build under `perf` on 32 quiet Xeon cores, in CPU-seconds of all samples. The runs took 447 and 513 s by the routers' own count, and the site 56 and 69 ms.
+
+| Part | 0.3.0 | `f9383c67` | The site's first 72 ms: the difference |
+| --- | --- | --- | --- |
+| **The liveness threads** | 0 | **57** | 0.075 |
+| ... their lists of LSPs; `sendmmsg`; OpenSSL; waiting and receiving | | 21; 9; 7; 8 | |
+| The event loops | 386 | 402 | 0.17 |
+| ... waking the thread | 0 | 4.3 | |
+| ... `EvidenceTable` and the sessions | 6.7 | 6.4 | 0.04 |
+| ... the C library, mostly its allocator | 56 | 60 | 0.056 |
+| ... `sendmmsg`, for their own keepalives | 7.0 | 6.4 | |
+| The threads that write files | 54 | 55 | 0 |
+
+So the [liveness thread](liveness-thread.md) is nearly all of the added CPU time, and no bisection was needed for that. Three of our suspects cost nothing that we could see: the outages that are stored when they open
+(131,858 and 131,637 calls of `fdatasync`), the path hints, and the priority that the thread gives a late loop (1,199 calls of `setpriority`, of which about 600 are the threads' own).
+
+The thread had 527,000 wake-ups for about 156,000 ticks. A teardown published its hop once more, with the time at which the loop had last listed it. That time is old on a relayed link, so the hop seemed overdue.
+
+## Method for small changes
+
+`benchmarks/mixed_lab.py` runs several builds in one lab, and rotates them over the routers. With 152 routers and 10,000 tunnels on 8 busy cores, the threads that write files, which no variant changed, agreed within 1 to 2.5%, and the variants without an effect within 1%.
+It hides what a change saves at other routers. Each figure below is one set of rotations.
+
+```sh
+benchmarks/mixed_lab.py WORKLOAD old/bin/pomonad build/bin/pomonad
+```
+
+## Each change's own gain
+
+| Change | CPU time saved |
+| --- | --- |
+| The thread's LSPs lie in one array for each upstream link and point to their evidence; no teardown wakes it; its commands share blocks | 45% of the thread, 2.5% of the loop, **5.8% in all**, in two sets |
+| The state of a batch's LSPs is prefetched | **4.9% during repairs**, 2.5% in all |
+| The head-end prefetches its tunnels and the names of their links | Not isolated. Its two functions went from 2.9% of a repair's samples to 1.2 and 1.6%, in labs of different sizes |
+| A command for the thread waits for no earlier store, and the evidence is prefetched | Not isolated. Those functions went from 2.5% of a repair's samples to 1.4% |
+| Nettle encrypts the datagrams, with no stored context | 12% of the thread, **7% of an idle lab**, 2.5% in all |
+| A loop sends its digests once for each change of the database, and not on every tick of the next 1.5 s | 37% of the loops' keepalives and 14% of all frames, in one simulated run. It was not timed |
+| A commit resolves no directory | Not timed. `stat` had 0.3% of a run |
+
+**Nettle is a second cryptographic library,** beside OpenSSL for TLS. Every Debian system has it. OpenSSL 3.0 looks up parameters by name for each datagram, and each of a router's 32 contexts is cold when its turn comes: 1.8 µs a call, against 0.3 in a loop.
+One OpenSSL context for each thread, with a new key for each datagram, saved only 3% of the thread. Nettle with a stored context for each link saved 11%. The datagrams' cipher no longer follows the host's OpenSSL configuration.
+
+**Prefetching** had [failed before](repair-cost.md), by a measure that could not resolve 5%. The hottest lines of a repair are the first reads of an LSP's hop, ledger entry and evidence, which no slice has touched for seconds.
+
+## What failed
+
+| Option | Result |
+| --- | --- |
+| Prefetching all 16 KB of a router's modules at each wake-up | 0% |
+| jemalloc, whose cache reads no free block; with huge pages | 0.5%; 3.1%. Half of `malloc` is that read, but the miss only moves to the first write |
+| The whole heap on huge pages | 2.3%. Not adopted: it adds up to 2 MB to each router, and a page fault may then wait for the kernel's compaction |
+| glibc without fastbins and with a thread cache of 200 | 1.2%. Only an environment variable sets the latter |
+| A cache for OpenSSL's two record buffers | 0% |
+| Ticks of all threads on a common grid of 25, 50 or 200 ms, so that they find warm caches | 0.123, 0.111 and 0.133 cores for 152 idle threads at `-O1`, against 0.115 and 0.128 without |
+| Fewer allocations | Not built. Apart from OpenSSL, no caller makes 3% of those of a repair |
+
+## What still costs time, and what stands in the way
+
+- **The liveness thread** still took about 35 of 385 CPU-seconds in one run on 16 cores. It stays, since it ended the false `unconfirmed` of saturated machines. A tick of 8 links costs 140 µs, half of it in the kernel, so 600 idle threads need over 0.4 cores.
+- **The loop's tick** costs 80 µs although it mostly sends nothing, which is 0.25 to 0.3 idle cores. A tick of 1 s would come near the goal of 0.6. But the tick also measures the loop's lag, and the thread lets evidence pass a sleeping loop's last progress by only 80 ms.
+- **The conduit in the burst is unexplained.** The protocol does no more work there: with `--cores 32`, the simulator takes 27, 63, 45 and 58 ms for the four failures with 0.3.0, and 25, 62, 44 and 48 with `72540281`. On 16 busy cores, one run each took 69 and 59 ms.
+  Its runs on 32 cores differ by more than the thread's share. The next step is a profile of that failure on quiet cores, with and without the raised priority of the threads that write files.
+- **A repair's profile is flat:** the kernel has 23%, TLS 11% and the allocator 9%, and no function of ours has 1.5%. A site in 50 ms needs a third less.
