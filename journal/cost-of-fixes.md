@@ -89,5 +89,5 @@ One OpenSSL context for each thread, with a new key for each datagram, saved onl
 - **The liveness thread** still took about 35 of 385 CPU-seconds in one run on 16 cores. It stays, since it ended the false `unconfirmed` of saturated machines. A tick of 8 links costs 140 µs, half of it in the kernel, so 600 idle threads need over 0.4 cores.
 - **The loop's tick** costs 80 µs although it mostly sends nothing, which is 0.25 to 0.3 idle cores. A tick of 1 s would come near the goal of 0.6. But the tick also measures the loop's lag, and the thread lets evidence pass a sleeping loop's last progress by only 80 ms.
 - **The conduit in the burst is unexplained.** The protocol does no more work there: with `--cores 32`, the simulator takes 27, 63, 45 and 58 ms for the four failures with 0.3.0, and 25, 62, 44 and 48 with `72540281`. On 16 busy cores, one run each took 69 and 59 ms.
-  Its runs on 32 cores differ by more than the thread's share. The next step is a profile of that failure on quiet cores, with and without the raised priority of the threads that write files.
+  With 152 routers on 8 cores, alternating, 0.3.0 took 41, 31, 38 and 31 ms, and `72540281` 44, 33, 37 and 37. Without the raised priority of the threads that write files it took 40, 38, 33 and 39, so that is not the cause. The next step is a profile of that failure on 32 quiet cores.
 - **A repair's profile is flat:** the kernel has 23%, TLS 11% and the allocator 9%, and no function of ours has 1.5%. A site in 50 ms needs a third less.
