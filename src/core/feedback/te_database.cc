@@ -299,6 +299,11 @@ std::span<const EdgeIndex> TeDatabase::get_failed_edges() {
   return failed_edges_;
 }
 
+bool TeDatabase::has_unproven_failures() {
+  // A region's failures also reach routers after their own flood has ended.
+  return !get_failed_edges().empty() && (are_failures_unproven_ || diagnosis_.is_region_loss);
+}
+
 const FailureDiagnosis& TeDatabase::get_diagnosis() {
   update_diagnosis();
   return diagnosis_;
@@ -394,6 +399,7 @@ bool TeDatabase::record_failure(EdgeIndex edge) {
   if (failures_.size() == kMaxFailureCount) {
     failures_.erase(failures_.begin());
   }
+  are_failures_unproven_ &= !failures_.empty();
   failures_.push_back({edge, now});
   ++failure_count_;
   is_diagnosis_current_ = false;

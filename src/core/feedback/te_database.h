@@ -88,6 +88,10 @@ class TeDatabase {
 
   // Edges that have failed although the database still shows them as usable.
   [[nodiscard]] std::span<const EdgeIndex> get_failed_edges();
+  // Some of the failures may be links that were only silent.
+  void mark_failures_unproven() { are_failures_unproven_ = true; }
+  // From that call until each failed edge has had its record or has expired. No verdict may rest on them.
+  [[nodiscard]] bool has_unproven_failures();
   [[nodiscard]] const FailureDiagnosis& get_diagnosis();
   // Whether `edge` is down, or the current diagnosis suspects it.
   [[nodiscard]] bool is_suspect(EdgeIndex edge) const {
@@ -168,6 +172,7 @@ class TeDatabase {
   TimePoint contention_end_time_ = TimePoint::min();
   std::vector<LinkFailure> failures_;
   std::uint64_t failure_count_ = 0;
+  bool are_failures_unproven_ = false;
   TimePoint last_failure_time_ = TimePoint::min();
   TimePoint last_link_change_time_ = context_.now.monotonic;
   TimePoint last_link_gain_time_;

@@ -55,6 +55,7 @@ void RegionRepair::handle_new_failures() {
     context_.overload.defer_withdrawals(
         start_time_ + std::min(kRegionWithdrawalDelay + 2 * (time - start_time_), kMaxRegionWithdrawalDelay));
   }
+  ted_.mark_failures_unproven();
   notifier_.flood_recorded_failures();
   const bool is_enclosed = update_lost_routers();
   if (state_ == State::kAwaitingFailures && is_enclosed) {

@@ -129,7 +129,8 @@ bool TunnelLifecycle::can_switch(const Tunnel& tunnel) const {
   const Hop* hop = ready != nullptr ? signaling_.get_hops().find(ready->lsp.id) : nullptr;
   return hop != nullptr && hop->has_state<downstream::Bound>() && !tunnel.is_teardown_pending() &&
          signaling_.get_evidence().has_evidence_since(hop->in_label, get_now() - kMaxEvidenceAge) &&
-         std::ranges::find_first_of(ready->lsp.edges, ted_.get_failed_edges()) == ready->lsp.edges.end();
+         (ted_.has_unproven_failures() ||
+          std::ranges::find_first_of(ready->lsp.edges, ted_.get_failed_edges()) == ready->lsp.edges.end());
 }
 
 void TunnelLifecycle::exchange_lsps(Tunnel& tunnel) {

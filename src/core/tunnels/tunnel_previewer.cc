@@ -7,6 +7,7 @@ namespace pomona {
 namespace {
 
 constexpr Duration kReportCheckInterval = std::chrono::milliseconds(10);
+constexpr Duration kFailureCheckInterval = std::chrono::milliseconds(100);
 // A query confirms only the previews that arrived before it. Those that arrive within this time after one
 // start together, and so share the next.
 constexpr Duration kBatchInterval = std::chrono::milliseconds(2);
@@ -68,8 +69,14 @@ bool TunnelPreviewer::await_confirmation(Setup& setup, const Selection& selectio
   const bool is_refusal = std::holds_alternative<NoPath>(selection);
   const auto query_reason = is_refusal ? LedgerQueryReason::kRefusal : LedgerQueryReason::kOutage;
   const bool must_be_confirmed = needs_every_report(setup, query_reason);
-  if ((!is_refusal && (path == nullptr || path->admission != ReserveMode::kPreempt)) ||
-      (!must_be_confirmed && get_now() >= setup.started + kConfirmationTimeout)) {
+  if (!is_refusal && (path == nullptr || path->admission != ReserveMode::kPreempt)) {
+    return false;
+  }
+  if (ted_.has_unproven_failures()) {
+    setup.search_from = get_now() + kFailureCheckInterval;
+    return true;
+  }
+  if (!must_be_confirmed && get_now() >= setup.started + kConfirmationTimeout) {
     return false;
   }
   if (request_ledger_reports(ted_, setup, selector_.list_unconfirmed_edges(setup, query_reason), get_now())) {

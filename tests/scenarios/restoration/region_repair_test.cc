@@ -23,6 +23,9 @@ class RegionRepairs : public Scenario {
         for (const std::string& name : {get_router(line, index) + "_" + get_router(line, index + 1),
                                         get_router(index, line) + "_" + get_router(index + 1, line)}) {
           links.push_back({.name = name, .metric = metric, .srlgs = {name}});
+          if (name.find("r01") != std::string::npos) {
+            links.back().timers.hold_time_ms = 2000;  // So r01 can pause while the other leases expire.
+          }
         }
       }
     }
@@ -136,6 +139,53 @@ TEST_F(RegionRepairs, RegionThatResumesBeforeAllLeasesExpireGetsItsTunnelsBack) 
     EXPECT_TRUE(get_tunnel("r40/through").is_up) << pause.count();
   }
   EXPECT_GT(sum_counter("region_losses"), 0);
+}
+
+// The corner r00 has two neighbors. The link to r10 is full, and r01 pauses while the region's flood starts.
+class RegionRepairsBesideAPause : public RegionRepairs {
+ protected:
+  void lose_region_beside_pause() {
+    const std::uint64_t loss_count = get_status("r00").counters.at("adjacency_losses");
+    apply_to_region<PauseRouterAction>();
+    apply_action(PauseRouterAction{"r01"});
+    run_for(Timers{}.hold_time + 100ms);
+    apply_action(ResumeRouterAction{"r01"});
+    run_for(20ms);
+    ASSERT_EQ(get_status("r00").counters.at("region_losses"), 1);
+    ASSERT_EQ(get_status("r00").counters.at("adjacency_losses"), loss_count);
+  }
+};
+
+TEST_F(RegionRepairsBesideAPause, RequestIsNeitherRefusedNorPreempts) {
+  add_tunnel("r00/filler", {.tail_end = "r10", .bandwidth_mbps = 900});
+  wait_for_convergence();
+  lose_region_beside_pause();
+
+  const PendingReply low = submit_put("r00/low", {.tail_end = "r02", .bandwidth_mbps = 400});
+  const PendingReply high = submit_put("r00/high", {.tail_end = "r02", .bandwidth_mbps = 400, .priority = 0});
+  const PendingReply preview =
+      submit_command("r00", PreviewTunnel{.name = "t", .spec = {.tail_end = "r02", .bandwidth_mbps = 150}});
+
+  EXPECT_EQ(get_outcome(wait_for_reply(low)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(high)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(preview)), "ok");
+  EXPECT_EQ(get_down_count("r00/filler"), 0);
+  apply_to_region<ResumeRouterAction>();
+}
+
+TEST_F(RegionRepairsBesideAPause, TunnelSwitchesToAStandbyOnTheSilentLink) {
+  add_tunnel("r00/t", {.tail_end = "r10", .bandwidth_mbps = 10, .protection = Protection::kStandby});
+  wait_for_convergence();
+  ASSERT_THAT(get_tunnel("r00/t").standby_path, testing::Contains("r00_r01"));
+  lose_region_beside_pause();
+
+  cut_link("r00_r10");
+  run_for(50ms);
+
+  EXPECT_THAT(get_path("r00/t"), testing::Contains("r00_r01"));
+  EXPECT_EQ(get_down_count("r00/t"), 0);
+  repair_link("r00_r10");
+  apply_to_region<ResumeRouterAction>();
 }
 
 // The records are lost, and notifications arrive after the flood has ended, as they do among late routers.
