@@ -18,6 +18,8 @@ Each entry records a design decision: the problem, the options with their number
 | [send-window](send-window.md) | How do keepalives pass a slow link that is full? |
 | [evidence](evidence.md) | How does a head-end notice a failure that nobody reports? |
 | [liveness-thread](liveness-thread.md) | How do leases and evidence stay on time while the event loop waits for a core? |
+| [one-keepalive-sender](one-keepalive-sender.md) | What did the liveness thread take over from the event loop, and what stays there? |
+| [mass-changes](mass-changes.md) | How do the topology records of a machine's loss and return travel? |
 | [damping](damping.md) | How do tunnels avoid links that keep failing, and loads that mislead? |
 
 ## Tunnels and restoration
@@ -43,6 +45,7 @@ Each entry records a design decision: the problem, the options with their number
 | [plans-in-a-shortage](plans-in-a-shortage.md) | Which tunnels does a plan leave down, and why does planning cost so much in a full network? |
 | [small-tunnels-first](small-tunnels-first.md) | Which tunnels get the short bypasses when those cannot hold all? |
 | [full-links](full-links.md) | What do the slowest tunnels and requests wait for when links are full, and what is the limit? |
+| [full-cuts](full-cuts.md) | How do head-ends learn that a cut is full without each finding it? |
 | [topology-poll](topology-poll.md) | How does a refusal prove cheaply that no link is missing from the database? |
 | [standby-paths](standby-paths.md) | How does a protected tunnel find, keep and switch to its second path? |
 | [protected-setups](protected-setups.md) | How do the rules for requests apply to both paths of a protected tunnel? |
@@ -67,6 +70,9 @@ Each entry records a design decision: the problem, the options with their number
 | [scale](scale.md) | What changes on several machines, and with 6,000 routers? |
 | [growth](growth.md) | Where does the time go with 6,000 routers, and what breaks when a machine is lost? |
 | [region-loss](region-loss.md) | What keeps the survivors saturated after many routers are lost? |
+| [machine-loss](machine-loss.md) | Where does the time go after a machine's loss, and what do the head-ends no longer do? |
+| [machine-loss-repairs](machine-loss-repairs.md) | How do the routers learn a lost region as a whole, and in which order do they repair? |
+| [many-machines](many-machines.md) | Does a machine's loss meet its target on four machines, and what saturates its neighbors with 6,000 routers? |
 
 ## Saved requests and deployment
 
@@ -75,6 +81,7 @@ Each entry records a design decision: the problem, the options with their number
 | [replication](replication.md) | How do requests survive the loss of two disks? |
 | [stored-format-2](stored-format-2.md) | How does a copy prove that it is whole and current? |
 | [log-states](log-states.md) | Which states do the log's membership and catch-up have, and when is an overwritten copy saved? |
+| [single-replica-census](single-replica-census.md) | How does a starting router know that no later replica has newer requests? |
 | [change-records](change-records.md) | Where is it recorded who changed a request? |
 | [outage-records](outage-records.md) | How is every outage recorded, across a crash and off the restoration's path? |
 | [record-clock](record-clock.md) | How do records stay true when the clock steps, or evidence is missing? |

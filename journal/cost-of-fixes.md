@@ -22,9 +22,35 @@ Each cell has the p99 restoration time in ms of three runs, in their order. No r
 | `3f9678bb`, in which the loop wakes no thread during a repair window | 39, 38, 33 | 78, 96, 91 | 53, 58, 60 | 74, 70, 72 | 555, 564, 553 |
 | 0.3.0, on EPYC cores | 35, 31, 37 | 69, 72, 76 | 47, 45, 52 | 55, 141, 58 | 496, 553, 500 |
 | `9d073503`, with all changes below but the digests | 34, 33, 42 | 73, 89, 80 | 68, 53, 75 | 61, 63, 57 | 534, 539, 545 |
+| 0.3.0, on a busy host | 33, 101, 42 | 78, 455, 107 | 47, 284, 76 | 61, 271, 70 | 514, 681, 549 |
+| `34107e54`, the first with repairs around a whole region | 31, 48, 48 | 100, 237, 127 | 64, 83, 78 | 61, 108, 90 | 557, 691, 694 |
+| 0.3.0, on a quiet host | 30, 37, 31 | 80, 75, 71 | 46, 55, 52 | 49, 67, 48 | 488, 527, 512 |
+| `7c5c555b`, with all changes below | 36, 35, 37 | 88, 75, 92 | 61, 63, 73 | 67, 59, 71 | 523, 496, 521 |
 
 The host took 518 s from the second of those runs of 0.3.0, and 37 s from the third of `9d073503`. Idle, with 40,000 tunnels, they needed 0.87, 0.83 and 0.84 cores, and 1.08, 1.05 and 1.24.
-**So the table is not yet back at the release's figures:** by the medians, the CPU time is 8% higher, the site 11%, the conduit in the burst 45% and the idle cost 29%.
+On the busy host, the cores waited 81, 426 and 99 s in the runs of 0.3.0, and 11, 456 and 339 s in those of `34107e54`, so only the first of each compare. On the quiet one, they waited at most 38 s.
+
+**So the table is not yet back at the release's figures.** By the medians of `7c5c555b`, the CPU time is 2% higher, which is within the spread, but the four failures take 16, 17, 21 and 37% longer. `9d073503` was 29% higher when idle.
+
+## A machine's loss and full links
+
+These ran in the same alternation. The loss pauses the 150 most central routers 200 ms into a burst. No run of it reached 97% of the planner's bandwidth within 2 s.
+
+| Machine's loss | Bandwidth after 2 s, % | p50, ms | CPU s of the run | Refused; failed requests of the burst | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0, busy host, seed 1 | 88.6, 89.2, 93.0 | 1,204, 1,158, 1,115 | 537, 521, 464 | Not noted | 0, 0, 0 |
+| `34107e54` | 94.7, 89.4, 88.5 | 1,015, 1,157, 1,182 | 478, 648, 626 | Not noted | 0, 0, **1**: a working tunnel read `unconfirmed` |
+| 0.3.0, quiet host, seed 7207 | 93.9, 94.9, 92.7 | 1,124, 1,135, 1,103 | 477, 482, 485 | 91, 73, 63; 907, 824, 1,090 | 0, 0, 0 |
+| `7c5c555b` | 95.5, 96.3, 95.9 | 1,022, 1,021, 958 | 417, 425, 404 | 239, 202, 183; 1,215, 1,092, 998 | 0, 0, 0 |
+
+That is less than the [98.3% of one run with seed 1](machine-loss.md), and far less than the simulator's gain. More requests of the burst are refused, which was not traced; the checker called no refusal needless.
+
+| `-tight`, a conduit in the burst, seed 7207 | 97% after, ms | Bandwidth after 2 s, % | p99, ms | Last verdict, ms | Requests that failed |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 115, 106, 82 | 99.2, 99.0, 100 | 110, 97, 84 | 3,043, 3,285, 3,553 | 9, 15, 13 |
+| `7c5c555b` | **726, 788, 316** | 98.6, 98.0, 98.7 | 627, 104, 120 | 4,031, 3,619, 3,790 | 0, 1, 0 |
+
+**That is a regression.** On Xeon cores, one run each of `f9383c67` and `fb3103ea` took 124 and 125 ms, with 98.8 and 98.4%, and their last verdicts came after 2.9 and 2.1 s. [full-cuts.md](full-cuts.md) has the work on this case.
 
 ## Which correction costs what
 
