@@ -136,6 +136,10 @@ void ApiClient::open_connection(std::string_view router, Handler<Done> handle_re
   });
 }
 
+void ApiClient::close_idle_connections(std::string_view router) {
+  http_->close_idle_connections(router);
+}
+
 void ApiClient::run_until(const std::function<bool()>& is_done) {
   // An io_context stops whenever it runs out of work, and then needs a restart.
   while (!is_done()) {

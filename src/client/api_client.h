@@ -85,6 +85,8 @@ class ApiClient {
 
   // Leaves one idle connection to `router`, so that a call within the next minute leaves without a handshake.
   void open_connection(std::string_view router, Handler<Done> handle_result);
+  // For a router whose machine was lost, and so has closed none of them.
+  void close_idle_connections(std::string_view router);
 
   // The blocking calls run the io_context, so its other handlers run meanwhile. Never call them from a
   // handler.

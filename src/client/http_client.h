@@ -37,6 +37,11 @@ class HttpClient : public std::enable_shared_from_this<HttpClient> {
   HttpClient& operator=(const HttpClient&) = delete;
 
   void start_call(std::string_view router, HttpCall call);
+  void close_idle_connections(std::string_view router) {
+    if (const auto entry = destinations_.find(router); entry != destinations_.end()) {
+      discard_idle_connections(entry->second, entry->second.idle.size());
+    }
+  }
   [[nodiscard]] Duration get_client_delay() const { return client_delay_; }
 
  private:

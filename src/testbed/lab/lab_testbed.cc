@@ -55,6 +55,7 @@ void LabTestbed::open_connections() {
 }
 
 void LabTestbed::record_remote_action(const WorkloadAction& action) {
+  get_session().client->close_idle_connections(get_action_router(action).value());
   state_->actions.record_remote_action(action);
 }
 

@@ -171,6 +171,23 @@ TEST_F(Client, ReplacesAnIdleConnectionAfterARestart) {
   EXPECT_TRUE(client->call_router("r0", make_status_call()));
 }
 
+TEST_F(Client, ClosesTheIdleConnectionsOfOneRouter) {
+  start();
+  ASSERT_TRUE(client->call_router("r0", make_status_call()));
+  ASSERT_TRUE(client->call_router("r1", make_status_call()));
+  const auto count_descriptors = [this] {
+    while (io.poll() > 0) {
+    }
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const std::ptrdiff_t descriptor_count = count_descriptors();
+
+  client->close_idle_connections("r0");
+
+  EXPECT_EQ(count_descriptors(), descriptor_count - 2);  // Both ends of one connection.
+  EXPECT_TRUE(client->call_router("r0", make_status_call()));
+}
+
 TEST_F(Client, DiscardsTheIdleConnectionsOfARouterThatFailed) {
   backend.holds_replies = true;
   settings.listener.max_connections = 2;
