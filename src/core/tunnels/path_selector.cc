@@ -20,13 +20,13 @@ constexpr std::size_t kMaxConfirmedPartners = 8;
 
 // Whether other setups keep taking the bandwidth that `setup` counts on. One refusal may be an old record's.
 // Mandatory moves keep the least metric, on which the predictions of drains and reloads rest.
-// During contention, only a request's first attempt keeps it too.
+// During contention a restoration races at once. Requests that did so would take the wide links which large
+// repairs still need. See journal/full-cuts.md.
 bool is_racing(const Setup& setup, const TeDatabase& ted) {
   if (setup.is_move()) {
     return setup.kind == SetupKind::kReoptimization && setup.full_edges.size() >= kMinRacingRefusals;
   }
-  return setup.full_edges.size() >= kMinRacingRefusals ||
-         (ted.has_contention() && (setup.is_restoration() || !setup.full_edges.empty()));
+  return setup.full_edges.size() >= kMinRacingRefusals || (ted.has_contention() && setup.is_restoration());
 }
 
 bool may_move_partners(const Setup& setup, const PathQuery& query) {
