@@ -13,7 +13,7 @@ So idle CPU time had risen by a quarter, and the links that needed the thread mo
 | Heartbeats of short timers | The thread | Both use the same three classes of `silence_timer.h` |
 | Long lists | The thread, in parts | See [congestion_relief_on_large_link_expires_evidence](bugs/congestion_relief_on_large_link_expires_evidence.md) |
 | Stall notices | Only on links of version 3, with a thread that exists only then | On a slow link of version 4, the liveness thread keeps the lease while a loop is late |
-| The silence limit of 1.2 s | Deleted | The lag of the threads bounds the grace of their lease. One silent cut of five on 2 cores then took 1.8 s, probably since one late pass of 30 ms permitted 1.7 s. A grace of 16 times a single lag gave 1,011 to 1,237 ms. Counting it only beyond the lease's slack gave 945 to 988 |
+| The silence limit of 1.2 s | No longer announced. That of 0.3.0 counts like a short hold time | The lag of the threads bounds the grace of their lease. One silent cut of five on 2 cores then took 1.8 s, probably since one late pass of 30 ms permitted 1.7 s. A grace of 16 times a single lag gave 1,011 to 1,237 ms. Counting it only beyond the lease's slack gave 945 to 988 |
 | Lowered age limits | Deleted | They applied only to the loop's ages. On simulated chains without UDP, they took one of nine cases from 27 to 35 `down` events to 9 to 12, and the others differed in both directions |
 | Lease graces | Stay | A stopped process or a stolen core stops the thread too, and links without UDP have none. The tests of such pauses need them |
 | Early keepalives of the loop | Stay | For version 3, and for slow, lossy and blocked links |

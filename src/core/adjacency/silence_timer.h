@@ -53,9 +53,9 @@ class SilenceTimer {
                       bool has_recent_loss) {
     const Duration announced_time = std::chrono::milliseconds(message.hold_time_ms());
     const Duration loss_time = has_recent_loss ? 2 * timers.keepalive_interval : Duration{};
-    const bool is_short = announced_time > Duration{} && announced_time < Timers{}.hold_time;
-    record_arrival(arrival_time,
-                   is_short ? std::max(announced_time, timers.hold_time) + loss_time : Duration{});
+    record_arrival(arrival_time, announced_time > Duration{}
+                                     ? std::max(announced_time, timers.hold_time) + loss_time
+                                     : Duration{});
   }
 
   // This router was to wake up at `due_time`, and its lag now asks for `grace`. The peer may share its

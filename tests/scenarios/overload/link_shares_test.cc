@@ -206,11 +206,12 @@ TEST_P(LongSlowLinks, LinkWithUndeclaredDelayCarriesABatchInTime) {
 }
 
 TEST_P(LongSlowLinks, WindowOpensAgainAfterTheDelayHasRisen) {
-  allow_violations("link_delay_exceeded");  // It is true, but the checker does not know of the new delay.
   const TunnelSpec spec = start_line(1, 5ms, {.rate_kbps = 10'000});
   add_tunnels("a", 3000, spec);
   run_for(3s);
 
+  ASSERT_THAT(get_network().get_violations(), testing::IsEmpty());
+  allow_violations("link_delay_exceeded: link ab ");  // The checker does not know of the new delay.
   get_simulator().set_link_conditions("ab", {.queueing_delay = 195ms, .rate_kbps = 10'000});
   run_for(15s);
 

@@ -168,6 +168,26 @@ TEST_F(AdjacencyTest, AgesOfADatagramWaitForTheSignalingThatWasSentBeforeIt) {
   EXPECT_THAT(near_end.take_early_ages().at(0).ages, testing::ElementsAre(7));
 }
 
+// A router of 0.3.0 announces 1.2 s with the default timers.
+TEST_F(AdjacencyTest, LeaseGraceDoesNotExtendTheSilenceOfAPeerThatSendsStallNotices) {
+  while (near_end.needs_frame(now) || far_end.needs_frame(now)) {
+    exchange_frames();
+  }
+  near_end.handle_keepalive_tick({3s});
+  exchange_frames();
+  EXPECT_GT(near_end.get_expiry(), now + 3s);
+
+  wire::Frame frame = take_frame(far_end);
+  frame.mutable_lease()->set_hold_time_ms(1200);
+  ASSERT_TRUE(near_end.handle_frame(frame, now));
+  EXPECT_EQ(near_end.get_expiry(), now + 1200ms);
+  near_end.record_lag(now, 300ms);
+  EXPECT_EQ(near_end.get_expiry(), now + 1500ms);
+
+  near_end.handle_stall_notice(now + 400ms);
+  EXPECT_GT(near_end.get_expiry(), now + 3s);
+}
+
 TEST_F(AdjacencyTest, OnlyTheLagOfTheThreadsLengthensALeaseThatTheyRenew) {
   exchange_frames();
   near_end.handle_keepalive_tick({3s});
