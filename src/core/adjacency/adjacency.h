@@ -114,6 +114,8 @@ class Adjacency {
   [[nodiscard]] TimePoint get_last_arrival_time() const {
     return std::max(connection_->lease.get_timing().received_at, connection_->thread_lease.arrival_time);
   }
+  // From then on, a keepalive is missing.
+  [[nodiscard]] TimePoint get_overdue_time() const;
   // The highest version that both ends support, or 0 until the peer's hello has arrived.
   [[nodiscard]] std::uint32_t get_protocol_version() const {
     return connection_ ? connection_->protocol_version : 0;

@@ -226,6 +226,13 @@ bool Adjacency::needs_keepalives(const ThreadLease& lease, TimePoint now) const 
          connection_->pacer.get_window().get_stream_departure_time() < now - kStreamTimeout / 4;
 }
 
+// A thread may leave a datagram unread for an interval, but stops relaying two intervals after the last one.
+TimePoint Adjacency::get_overdue_time() const {
+  const Duration interval = get_negotiated_timers().keepalive_interval;
+  return get_last_arrival_time() +
+         (connection_->thread_lease.is_relayed ? interval * 9 / 4 : interval * 3 / 2);
+}
+
 bool Adjacency::may_skip_keepalive(TimePoint now) const {
   return is_up() && !connection_->is_keepalive_due && is_mutually_relayed() &&
          connection_->acknowledged_frame_count == connection_->pacer.get_received_frame_count() &&

@@ -298,9 +298,7 @@ void AdjacencyTable::release_connection(Adjacency& adjacency, std::string_view c
 void AdjacencyTable::report_loss(const Adjacency& adjacency, std::string_view cause) {
   ++loss_count_;
   const std::optional<RetainedAdjacency>& retained = adjacency.get_retained();
-  const TimePoint overdue_time = retained ? kNever
-                                          : adjacency.get_last_arrival_time() +
-                                                adjacency.get_negotiated_timers().keepalive_interval * 3 / 2;
+  const TimePoint overdue_time = retained ? kNever : adjacency.get_overdue_time();
   losses_.record_loss(adjacency.get_link(), retained ? retained->echo_time : adjacency.get_last_echo_time(),
                       overdue_time, context_.now);
   changes_.push_back({.link = adjacency.get_link(),

@@ -80,6 +80,31 @@ TEST_F(LivenessThreadTest, ListOfSeveralPartsOutlastsLateLoops) {
   run_for(1s);
 }
 
+// With an even seed, the thread reads its socket only on its ticks.
+TEST_F(LivenessThreadTest, LossOfSignalIsNotDatedBackWhileADatagramIsUnread) {
+  for (std::uint64_t seed = 2; seed <= 60; seed += 2) {
+    start_network(make_diamond(), {}, {.seed = seed});
+    add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+    run_for(5s + seed * 37ms);
+    const UnixTime cut_time = get_simulator().get_time();
+    cut_link("bd");
+    run_for(5s);
+    std::vector<OutageUpdate> outages;
+    get_simulator().post_input("a", [&outages](Router& router) {
+      for (bool is_done = false; !is_done;) {
+        const OutageBatch batch = router.take_outage_batch(/*restarts_session=*/false).value();
+        std::ranges::copy(batch.outages, std::back_inserter(outages));
+        is_done = batch.recorded_until.has_value();
+      }
+    });
+    run_for(100ms);
+    ASSERT_FALSE(outages.empty());
+    EXPECT_GE(outages.back().start, cut_time - 5ms) << "seed " << seed;
+    repair_link("bd");
+    TearDown();
+  }
+}
+
 TEST_F(LivenessThreadTest, SlowLinkOutlastsALateLoop) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     start_network({{.name = "ab", .delay = 50ms}}, {}, {.seed = seed});
