@@ -6,7 +6,7 @@ A machine with 150 of 600 routers stops during a burst. Its neighbors notice tha
 Instead the survivors were saturated for seconds, restored 80 to 95% within 2 s, and used about 130 CPU s. [The loss of a region](region-loss.md) has the earlier work.
 This entry covers the head-ends and the whole. [The repairs](machine-loss-repairs.md) and [the full links](full-cuts.md) have their own.
 
-**Both targets are missed on real processes:** 97% takes 1,643 ms, and the survivors use 85 CPU s.
+**Both targets are missed on 600 real processes:** 97% takes 1,643 ms, and the survivors use 85 CPU s.
 
 ## Method
 
@@ -113,11 +113,21 @@ In the center it gains nothing, since the repairs leave each head-end about thre
 
 A fresh network of 300 routers lost 75 on 16 real cores. Two runs reached 97% for good at 1,606 and 1,369 ms, with 36 and 32 CPU s. The second included the return, and had no violation.
 
+On real processes, `fb3103ea` and `f9383c67` then alternated, both with profile-guided optimization, beside other jobs. A network of 200 routers lost 50, and each group of 50 was pinned to two cores of its own.
+That loss leaves room for nearly every tunnel. No run had a violation.
+
+| Two runs each | 97%, ms | Bandwidth after 2 s, % | The survivors' CPU s |
+| --- | --- | --- | --- |
+| Before | Never; 1,709 | 95.1; 97.9 | 20.2; 19.8 |
+| After | 884; 920 | 102.3; 101.2 | 10.2; 10.7 |
+
+With 37 routers a core, `pomona-600` lost 80 routers on 16 cores and got them back. That run of `fb3103ea` restored 95.5% in 2 s, used 94 CPU s, and had no violation and no needless refusal.
+
 ## What stands in the way
 
 - **Real routers are slower than the model from 0.8 to 1.2 s.** They had 81% at 1,000 ms, where the simulator has 97%. They rerouted 21,000 repairs, for 7,600 first searches.
 - **In a severe shortage, the bandwidth returns and then falls again.** The middle reaches 95 to 97% at 1,100 ms. The repairs are ordered only within each router, so some tunnels of priorities 1 and 4 find the cut full, and make 4,500 preempting attempts.
   Their 1,800 victims lower the net bandwidth by 2 to 11 points, until other tunnels have filled the gaps. That needs an order across routers.
 - **Frames.** In the simulated center, 459,000 frames and their wake-ups take over half of the 60 CPU s. The cleanup's 1,860 attempts still need about 60,000, because two moves rarely share one.
-- **Writes of head-ends whose replicas were lost get 503.** In the middle those are 600 of about 603 answers with 503. The other 1 to 4 were not traced.
+- **Writes of head-ends whose replicas were lost get 503.** In one run of the middle, those were 618 of 623 answers with 503. The other five had lost their new path while they were being saved.
 - **After the return,** the claims for earlier paths take 63,000 datagrams within 2 s, since each goes to every head-end on its link. No change was tried.
