@@ -456,21 +456,27 @@ TEST_F(GroupCommit, WaitForAStalledSetupIsBounded) {
   apply_action(ResumeRouterAction{"c"});
 }
 
-TEST_F(GroupCommit, FullGroupDoesNotWait) {
+// The parameter is the number of requests that can commit. A higher limit of a group lets all of the smaller
+// number wait, and the larger one needs several groups.
+class FullGroupCommit : public GroupCommit, public testing::WithParamInterface<int> {};
+
+TEST_P(FullGroupCommit, DoesNotWait) {
   apply_action(PauseRouterAction{"c"});
   std::vector<PendingReply> replies;
-  replies.reserve(1200);
-  for (int index = 0; index < 1200; ++index) {
+  replies.reserve(2 * static_cast<std::size_t>(GetParam()));
+  for (int index = 0; index < 2 * GetParam(); ++index) {
     replies.push_back(submit_put("a/t" + std::to_string(index),
                                  {.tail_end = index % 2 == 0 ? "b" : "c", .bandwidth_mbps = 1}));
   }
   run_for(100ms);
 
-  // Of the 600 requests to "b", only a group of under 512 entries may wait. Each request has at least two.
+  // Of the requests to "b", only a group of under 512 entries may wait. Each request has at least two.
   EXPECT_GE(std::ranges::count_if(replies, [](const PendingReply& reply) { return reply->has_value(); }),
-            600 - (511 / 2));
+            GetParam() - (511 / 2));
   apply_action(ResumeRouterAction{"c"});
 }
+
+INSTANTIATE_TEST_SUITE_P(RequestCounts, FullGroupCommit, testing::Values(300, 600));
 
 TEST_F(GroupCommit, DeletionAndItsPathHintShareOneCommit) {
   add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 1});
