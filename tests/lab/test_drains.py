@@ -101,6 +101,23 @@ def test_drain_covers_a_renamed_link_but_not_its_parallel_one(create_lab):
     wait_until(lambda: get_path(lab, "t") == ["renamed", "b_z"])
 
 
+def test_link_that_is_added_beside_a_renamed_drained_link_stays_in_service(create_lab):
+    topology = make_square()
+    lab = create_lab(topology)
+    lab.add_tunnel("a", "t", "z", 1000)
+    lab.run("drain", "link", "a_b", "--wait")
+    topology["links"][0]["name"] = "renamed"
+    lab.run("lab", "apply", lab.write_topology(topology))
+    topology["links"].append(topology["links"][0] | {"name": "added"})
+    lab.run("lab", "apply", lab.write_topology(topology))
+    wait_until(lambda: get_path(lab, "t") == ["added", "b_z"])
+    topology["links"][0]["name"] = "renamed_again"
+    lab.run("lab", "apply", lab.write_topology(topology))
+    for router in "ab":
+        assert lab.fetch_link(router, "renamed_again")["drained"]
+        assert not lab.fetch_link(router, "added")["drained"]
+
+
 def test_removal_of_a_drained_link_leaves_its_replacement_in_service(create_lab):
     topology = make_square()
     lab = create_lab(topology)

@@ -21,6 +21,8 @@ constexpr std::string_view kLinkedPrefix =
 constexpr std::string_view kAdvertisersKeyPrefix = "note/advertisers/";  // And the name of an SRLG.
 constexpr std::string_view kGenerationKeyPrefix = "note/generation/";    // And the name of a neighbor.
 
+constexpr std::string_view kNewNamePrefix = "=";  // In the value of a link's drain.
+
 // Calls `visit(name, value)` for each key that is `prefix` and a name.
 void visit_entries(const LogEntries& entries, std::string_view prefix, const auto& visit) {
   for (auto entry = entries.lower_bound(prefix); entry != entries.end() && entry->first.starts_with(prefix);
@@ -45,6 +47,39 @@ DrainId make_drain_id(const Drain& drain) {
   return DrainId{to_integer(make_group_id(make_key(drain)))};
 }
 
+// A record lists this while its router has not caught up, and so may lack drains. No SRLG has an empty name.
+DrainId make_catching_up_id() {
+  return make_drain_id({DrainKind::kSrlg, ""});
+}
+
+// Returns whether `link` is the new name of a drained link that has left `settings`. That is each new link to
+// its neighbor, unless a new name is saved and still configured.
+bool is_new_name(const LinkSettings& link, const std::vector<std::string>& identity,
+                 const RouterSettings& settings) {
+  const auto is_listed = [&](const std::string& text) {
+    return std::find(identity.begin() + 1, identity.end(), text) != identity.end();
+  };
+  const auto is_saved_name = [&](const LinkSettings& other) {
+    return is_listed(std::string(kNewNamePrefix) + other.name);
+  };
+  return identity.front() == link.neighbor && !is_listed(link.name) &&
+         (is_saved_name(link) || std::ranges::none_of(settings.links, is_saved_name));
+}
+
+// Returns the value for a drained link that has left `settings`.
+std::string make_renamed_value(const std::vector<std::string>& identity, const RouterSettings& settings) {
+  std::string value = identity.front();
+  bool has_new_name = false;
+  for (const LinkSettings& link : settings.links) {
+    if (link.neighbor == identity.front()) {
+      const bool is_renamed = is_new_name(link, identity, settings);
+      has_new_name |= is_renamed;
+      value += fmt::format(",{}{}", is_renamed ? kNewNamePrefix : "", link.name);
+    }
+  }
+  return has_new_name ? value : absl::StrJoin(identity, ",");
+}
+
 bool concerns_router(const Drain& drain, const RouterSettings& settings) {
   return (drain.kind == DrainKind::kRouter && drain.name == settings.name) ||
          std::ranges::any_of(settings.links, [&](const LinkSettings& link) {
@@ -66,8 +101,12 @@ std::optional<Drain> parse_drain_key(std::string_view key) {
   return kind ? std::optional(Drain{*kind, std::string(key.substr(separator + 1))}) : std::nullopt;
 }
 
-DrainTable::DrainTable(Context& context, const RouterSettings& settings, RequestLog& log)
-    : context_(context), settings_(settings), log_(log) {
+DrainTable::DrainTable(Context& context, const RouterSettings& settings, const StoredState& stored_state,
+                       RequestLog& log)
+    : context_(context),
+      settings_(settings),
+      log_(log),
+      first_generation_neighbors_(context, settings, stored_state) {
   load_drains();
 }
 
@@ -266,6 +305,10 @@ void DrainTable::save_topology_changes(const std::map<std::string, std::uint64_t
     update_parallel_links();
     update_advertisers(sources);
   }
+  // Before catch-up, any former neighbor may be drained.
+  first_generation_neighbors_.update_neighbors(generations, [this](const std::string& router) {
+    return !log_.is_ready() || drained_neighbors_.contains(router);
+  });
 }
 
 void DrainTable::append_note(std::string key, std::optional<std::string> value) {
@@ -312,9 +355,13 @@ void DrainTable::update_advertisers(const DrainSources& sources) {
                   }));
     }
   }
+  const auto has_caught_up = [&](RouterId router) {
+    return sources.is_reachable(router) &&
+           std::ranges::count(sources.list_advertisers(make_catching_up_id()), router) == 0;
+  };
   for (const auto& [drain, routers] : advertisers_) {
     const bool is_withdrawn = sources.list_advertisers(make_drain_id(drain)).empty() &&
-                              (routers.empty() || std::ranges::any_of(routers, sources.is_reachable));
+                              (routers.empty() || std::ranges::any_of(routers, has_caught_up));
     if (is_withdrawn || drains_.contains(drain) || !concerns_router(drain, settings_)) {
       append_note(make_advertisers_key(drain), std::nullopt);
     }
@@ -336,16 +383,11 @@ void DrainTable::update_former_neighbors(const std::map<std::string, std::uint64
     const auto find_generation = [&](const std::map<std::string, std::uint64_t>& known) {
       return known.contains(drain.name) ? std::optional(known.at(drain.name)) : std::nullopt;
     };
-    const auto generation =
-        std::max({saved.generation, find_generation(generations), find_generation(neighbor_generations_)});
-    if (!saved.was_unlinked && !concerns_router(drain, settings_)) {
-      // A deployment has one counter for all routers, so a new router exceeds each generation that exists
-      // now.
-      std::uint64_t highest_generation = settings_.generation;
-      for (const auto& [other_router, other_generation] : generations) {
-        highest_generation = std::max(highest_generation, other_generation);
-      }
-      append_value(std::to_string(generation.value_or(highest_generation)));
+    const auto generation = std::max(
+        {saved.generation, find_generation(generations), find_generation(neighbor_generations_),
+         first_generation_neighbors_.contains(router) ? std::optional<std::uint64_t>(0) : std::nullopt});
+    if (generation && !saved.was_unlinked && !concerns_router(drain, settings_)) {
+      append_value(std::to_string(*generation));
     } else if (generation != saved.generation) {
       append_value(saved.was_unlinked ? std::nullopt
                                       : std::optional(fmt::format("{}{}", kLinkedPrefix, *generation)));
@@ -383,6 +425,11 @@ std::vector<DrainId> DrainTable::list_advertised_drains() const {
       ids.push_back(make_drain_id(drain));
     }
   }
+  if (!log_.is_ready() &&
+      std::ranges::any_of(settings_.links, [](const LinkSettings& link) { return !link.srlgs.empty(); }) &&
+      ids.size() < compute_max_drain_count(settings_)) {
+    ids.push_back(make_catching_up_id());
+  }
   return ids;
 }
 
@@ -408,12 +455,10 @@ bool DrainTable::is_in_force(const Drain& drain) const {
   return drains_.contains(drain) || adopted_drains_.contains(drain);
 }
 
-// A drained link that has left the configuration counts as renamed to each new link to its neighbor.
 bool DrainTable::is_renamed_drain(const LinkSettings& link) const {
   return std::ranges::any_of(link_identities_, [&](const auto& entry) {
     const auto& [name, identity] = entry;
-    return identity.front() == link.neighbor &&
-           std::count(identity.begin() + 1, identity.end(), link.name) == 0 &&
+    return is_new_name(link, identity, settings_) &&
            std::ranges::count(settings_.links, name, &LinkSettings::name) == 0;
   });
 }
@@ -424,7 +469,7 @@ std::string DrainTable::make_value(const Drain& drain) const {
   }
   const auto drained = std::ranges::find(settings_.links, drain.name, &LinkSettings::name);
   if (drained == settings_.links.end()) {
-    return absl::StrJoin(link_identities_.at(drain.name), ",");
+    return make_renamed_value(link_identities_.at(drain.name), settings_);
   }
   std::string value = drained->neighbor;
   for (const LinkSettings& link : settings_.links) {

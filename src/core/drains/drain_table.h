@@ -11,6 +11,7 @@
 #include <map>
 #include <set>
 
+#include "core/drains/first_generation_neighbors.h"
 #include "core/model/records.h"
 #include "core/request_log/request_log.h"
 
@@ -27,7 +28,8 @@ struct DrainSources {
 
 class DrainTable {
  public:
-  DrainTable(Context& context, const RouterSettings& settings, RequestLog& log);
+  DrainTable(Context& context, const RouterSettings& settings, const StoredState& stored_state,
+             RequestLog& log);
 
   // Requires that the request log is ready. `next_settings` are those of a running reload, or the present
   // ones.
@@ -43,6 +45,10 @@ class DrainTable {
   // Saves what a later change of the topology would make impossible to tell. `generations` are by router.
   void save_topology_changes(const std::map<std::string, std::uint64_t>& generations,
                              const DrainSources& sources);
+  // When save_topology_changes() is due without any change.
+  [[nodiscard]] TimePoint get_save_deadline() const {
+    return first_generation_neighbors_.get_next_deadline();
+  }
 
   // Replaces the adopted drains by those that concern this router, and for which `is_advertised` holds or
   // advertisers are saved.
@@ -73,7 +79,7 @@ class DrainTable {
   };
 
   // Saves the generation of a drained neighbor with its drain. After the removal of its last link, a higher
-  // generation is a new router, and clears the drain.
+  // generation is a new router, and clears the drain. A drain without a known generation stays.
   void update_former_neighbors(const std::map<std::string, std::uint64_t>& generations);
   // Saves each neighbor's generation unless it is 0, since its record may expire before it is drained.
   void update_neighbor_generations(const std::map<std::string, std::uint64_t>& generations);
@@ -97,6 +103,7 @@ class DrainTable {
   Context& context_;
   const RouterSettings& settings_;
   RequestLog& log_;
+  FirstGenerationNeighbors first_generation_neighbors_;
   std::set<Drain> drains_;
   std::set<Drain> adopted_drains_;
   std::set<Drain> unadvertised_drains_;  // The adopted ones that no reachable router advertises.
@@ -104,7 +111,7 @@ class DrainTable {
   // again.
   std::map<Drain, std::set<RouterId>> advertisers_;
   std::map<std::string, std::uint64_t> neighbor_generations_;  // As saved.
-  // For each drained link: its neighbor, and then the other links to that neighbor while it was configured.
+  // For each drained link: its neighbor, the other links to that neighbor, and its new names with a prefix.
   std::map<std::string, std::vector<std::string>> link_identities_;
   std::map<std::string, DrainedNeighbor> drained_neighbors_;
   std::deque<PendingCommand> pending_commands_;

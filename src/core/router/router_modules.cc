@@ -35,7 +35,7 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       transit_router(ted),
       signaling(context, settings, ledger, transit_router),
       log(context, settings, stored_state),
-      drains(context, settings, log),
+      drains(context, settings, stored_state, log),
       planning(context, settings, ted, signaling.get_hops(), datagrams),
       restoration(context, settings, ted, signaling, planning.get_plans(), datagrams),
       head_end(context, settings, ted, signaling, log, boot_id,
@@ -157,7 +157,7 @@ void Router::Modules::follow_catch_up() {
     tunnels_digest = digest;
     head_end.load_saved_tunnels();
   }
-  if (std::exchange(drains_digest, digest) != digest) {
+  if (std::exchange(drains_digest, digest) != digest || has_adopted_log) {
     drains.load_drains();
     apply_drains();
   }

@@ -77,12 +77,15 @@ void Router::Modules::add_tasks() {
                                       .trigger = TaskTrigger::kChange,
                                       .get_deadline = [this] { return link_state.get_flooding_deadline(); },
                                       .run = [this] { run_flooding(); }});
-  scheduler.add_task(
-      {.work_class = WorkClass::kRequest,
-       .trigger = TaskTrigger::kChange,
-       .is_deferrable = true,
-       .get_deadline = [this] { return std::min(log.get_next_deadline(), census.get_next_deadline()); },
-       .run = [this] { flush_request_log(); }});
+  scheduler.add_task({.work_class = WorkClass::kRequest,
+                      .trigger = TaskTrigger::kChange,
+                      .is_deferrable = true,
+                      .get_deadline =
+                          [this] {
+                            return std::min({log.get_next_deadline(), census.get_next_deadline(),
+                                             drains.get_save_deadline()});
+                          },
+                      .run = [this] { flush_request_log(); }});
 }
 
 TimePoint Router::Modules::get_liveness_deadline() {

@@ -131,12 +131,23 @@ std::set<std::string> query_drained_links(const Lab& lab, std::vector<std::strin
   std::erase_if(routers, [&](const std::string& router) {
     return probe_process_state(lab, router) != ProcessState::kRunning;
   });
+  const auto client = get_or_throw(ApiClient::create(lab.inventory));
+  const auto statuses = client->call_routers(routers, make_status_call());
+  const auto link_lists = client->call_routers(routers, make_links_call(/*includes_reservations=*/false));
   std::set<std::string> links;
-  for (const auto& status :
-       get_or_throw(ApiClient::create(lab.inventory))->call_routers(routers, make_status_call())) {
-    for (const Drain& drain : status ? status->drains : std::vector<Drain>()) {
+  for (std::size_t index = 0; index < routers.size(); ++index) {
+    const std::vector<LinkView> views = link_lists[index].value_or(std::vector<LinkView>());
+    // The drain of a link that was renamed before has its first name.
+    bool has_renamed_link = false;
+    for (const Drain& drain : statuses[index] ? statuses[index]->drains : std::vector<Drain>()) {
       if (drain.kind == DrainKind::kLink) {
         links.insert(drain.name);
+        has_renamed_link |= std::ranges::count(views, drain.name, &LinkView::name) == 0;
+      }
+    }
+    for (const LinkView& view : views) {
+      if (has_renamed_link && view.is_drained) {
+        links.insert(view.name);
       }
     }
   }

@@ -68,6 +68,17 @@ TEST_F(JoinedSrlg, StaysDrainedWhileTheRoutersThatSavedTheDrainAreDown) {
   EXPECT_THAT(get_status("b").drains, IsEmpty());
 }
 
+TEST_F(JoinedSrlg, StaysDrainedWhileARouterThatSavedTheDrainCatchesUpOnAnEmptyDisk) {
+  stop_holders();
+  get_network().partition_management_network({"x"});
+  apply_action(StartRouterAction{"x", DiskChoice::kEmpty});
+  run_for(5s);
+  ASSERT_FALSE(get_status("x").is_ready);
+  EXPECT_TRUE(get_link("bc").is_drained);
+  get_network().partition_management_network({});
+  apply_action(StartRouterAction{"y"});
+}
+
 TEST_F(JoinedSrlg, IsUndrainedByItsOwnRouters) {
   stop_holders();
   set_drain_at({"b"}, false);

@@ -38,6 +38,12 @@ class DrainOfDeadRouter : public Scenario, public testing::WithParamInterface<bo
     if (GetParam()) {
       restart_other_routers();
     }
+    recable_router_b();
+    start_router_b(generation, disk);
+  }
+
+  // Each neighbor removes its links to b, restarts, and adds them again.
+  void recable_router_b() {
     for (const std::string neighbor : {"a", "d"}) {
       const RouterSettings settings = get_simulator().get_settings(neighbor);
       RouterSettings reduced_settings = settings;
@@ -48,7 +54,6 @@ class DrainOfDeadRouter : public Scenario, public testing::WithParamInterface<bo
       run_for(3s);
       ASSERT_EQ(get_outcome(run_command(neighbor, Reconfigure{settings})), "ok");
     }
-    start_router_b(generation, disk);
   }
 
   std::string request_transit() {
@@ -70,6 +75,17 @@ TEST_P(DrainOfDeadRouter, StaysIfItsRecordHadExpiredBeforeTheDrain) {
   restart_other_routers();
 
   return_router_with_generation(1, DiskChoice::kKept);
+
+  EXPECT_EQ(request_transit(), "refused: drained");
+}
+
+// The neighbors have never seen the router to which their links lead, as if it had been dead since their
+// upgrade.
+TEST_P(DrainOfDeadRouter, StaysIfNoNeighborKnewItsGeneration) {
+  restart_other_routers();
+  recable_router_b();
+
+  return_router_with_generation(1, DiskChoice::kEmpty);
 
   EXPECT_EQ(request_transit(), "refused: drained");
 }
