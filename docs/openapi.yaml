@@ -55,6 +55,7 @@ paths:
           in: header
           description: Create only. The response is 412 if the tunnel exists.
           schema: {const: "*"}
+        - $ref: "#/components/parameters/FromBackup"
       requestBody:
         required: true
         description: A request, or a tunnel as GET returns it. The revision of the latter acts as If-Match.
@@ -190,6 +191,8 @@ paths:
     post:
       operationId: submitBatch
       summary: Create or replace many tunnels, each independently
+      parameters:
+        - $ref: "#/components/parameters/FromBackup"
       requestBody:
         required: true
         content:
@@ -710,6 +713,11 @@ components:
       in: query
       description: Only this many of the latest. Without it, or with 0, a response has 10000 outages or all changes.
       schema: {type: integer, minimum: 0, maximum: 10000}
+    FromBackup:
+      name: Pomona-From-Backup
+      in: header
+      description: Availability reports count the creation of a tunnel as its restore from a backup.
+      schema: {const: "true"}
     IfMatch:
       name: If-Match
       in: header

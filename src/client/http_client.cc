@@ -50,6 +50,9 @@ RequestMessage make_request_message(ApiRequest request, const ApiUrl& url, const
   } else if (request.expected_revision) {
     message.set(http::field::if_match, fmt::format("\"{}\"", *request.expected_revision));
   }
+  if (request.is_from_backup) {
+    message.set(kFromBackupField, "true");
+  }
   if (message.method() != http::verb::get) {
     message.set(http::field::content_type, "application/json");
     message.body() = std::move(request.body);

@@ -103,14 +103,25 @@ def test_a_crash_directly_after_a_cut_leaves_no_uptime_and_does_not_start_early(
     assert video["downtime_us"] + video["unknown_us"] == outages[-1]["end_unix_us"] - crash_time_us
 
 
-def test_rebuilt_network_has_an_unknown_past(lab, create_lab, tmp_path):
+@pytest.mark.parametrize("source", ["backup", "backup/tunnels.csv"])
+def test_rebuilt_network_has_an_unknown_past(lab, create_lab, tmp_path, source):
     since_us = read_time_us() - 60_000_000
     lab.run("export", tmp_path / "backup")
     new_lab = create_lab(make_ring())
     restore_time_us = read_time_us()
-    new_lab.run("apply", tmp_path / "backup")
+    new_lab.run("apply", tmp_path / source)
     rows = read_availability(new_lab, since_us)
     assert [row["unknown_us"] >= restore_time_us - since_us for row in rows] == [True, True]
+
+
+def test_tunnels_of_an_edited_table_of_a_backup_are_new(lab, create_lab, tmp_path):
+    since_us = read_time_us() - 60_000_000
+    lab.run("export", tmp_path / "backup")
+    table = tmp_path / "backup/tunnels.csv"
+    table.write_text(table.read_text().replace("video", "audio"))
+    new_lab = create_lab(make_ring())
+    new_lab.run("apply", table)
+    assert [row["unknown_us"] for row in read_availability(new_lab, since_us)] == [0, 0]
 
 
 def test_a_pause_is_stored_only_once_its_losses_are_listed(lab):

@@ -196,6 +196,7 @@ bool report_failures(const ApplyOptions& options, const ChangePlan& plan, const 
 ExitStatus run_apply(Application& application, ApplyOptions options) {
   std::error_code ignored;
   options.changes.is_backup = std::filesystem::is_directory(options.path, ignored);
+  options.changes.is_backup_table = is_backup_table(options.path);
   BackupRequests input = read_input(options);
   options.changes.paths = std::move(input.paths);
   options.changes.standby_paths = std::move(input.standby_paths);

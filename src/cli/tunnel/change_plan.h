@@ -26,6 +26,7 @@ struct ChangeOptions {
   bool returns_to_paths = false;  // Every tunnel returns to `paths`, even if it blocks no other.
   TunnelPaths paths;              // Those of a backup.
   TunnelPaths standby_paths;
+  bool is_backup_table = false;  // The input is only the unedited table of a backup.
 };
 
 // How a row of a backup is written.

@@ -18,6 +18,7 @@ PutTunnel make_write_request(const ChangePlan& plan, const Submission& submissio
                              const ChangeOptions& options) {
   const TunnelRequest& tunnel = plan.rows[submission.row_index].request;
   PutTunnel request{tunnel.name, tunnel.spec, submission.expected_revision};
+  request.is_from_backup = options.is_backup || options.is_backup_table;
   if (submission.omits_partner) {
     request.spec.constraints.diverse_from.clear();
     request.spec.constraints.diversity = Diversity::kLink;

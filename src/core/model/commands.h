@@ -38,7 +38,8 @@ struct PutTunnel {
   TunnelSpec spec;
   std::optional<std::uint64_t> expected_revision;
   std::optional<RestoreOptions> restore;
-  std::string user;  // For the change record. The API sets it from the token.
+  std::string user;             // For the change record. The API sets it from the token.
+  bool is_from_backup = false;  // The records count a creation as a restore, even without `restore`.
 };
 
 struct PatchTunnel {

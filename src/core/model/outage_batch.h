@@ -95,6 +95,8 @@ struct OutageSession {
   // Like `last_activity_time`, but after the present. So the own clock is behind, or a neighbor's is ahead.
   UnixTime future_activity_time;
   ChangeTime last_change_time;  // Before `start`.
+  // Whether the neighbors report the loss of every link. Otherwise the router may have outlived those times.
+  bool has_lost_all_links = false;
 };
 
 // A pass is a run of batches that hands over everything that was known at its first one.

@@ -239,6 +239,7 @@ OutageBatch OutageRecorder::take_batch(const OutageSources& sources) {
                      find_last_activity_time({UnixTime(), start}, records)};
     batch.session->future_activity_time =
         find_last_activity_time({context_.now.wall, UnixTime::max()}, records);
+    batch.session->has_lost_all_links = has_lost_all_links(records);
   }
   if (pass_period_count_ + pass_outage_count_ == 0) {
     pass_period_count_ = periods_.size();
@@ -287,6 +288,20 @@ UnixTime OutageRecorder::find_last_activity_time(UnixInterval interval, RecordCa
     }
   }
   return last_time;
+}
+
+// The record of an unreachable neighbor may list a loss from which the link had recovered.
+bool OutageRecorder::has_lost_all_links(RecordCache& records) const {
+  const Graph& graph = ted_.get_graph();
+  return ted_.get_own_node() != kNoNode &&
+         std::ranges::all_of(graph.get_node(ted_.get_own_node()).out_edges, [&](EdgeIndex edge) {
+           const NodeIndex neighbor = graph.get_edge(edge).to;
+           return records.is_reachable(neighbor) &&
+                  std::ranges::any_of(records.get_record(neighbor).link_losses(),
+                                      [&](const wire::LinkLoss& loss) {
+                                        return LinkId{loss.link()} == graph.get_details(edge).link;
+                                      });
+         });
 }
 
 void OutageRecorder::append_update(std::uint64_t number, RecordCache& records, OutageBatch& batch) {

@@ -90,6 +90,7 @@ class OutageRecorder : HeadEndPart {
   TimePoint split_unknown_time(PendingOutage& outage, RecordCache& records) const;
   // Returns when a neighbor last heard this router within `interval`, as far as its losses tell.
   [[nodiscard]] UnixTime find_last_activity_time(UnixInterval interval, RecordCache& records) const;
+  [[nodiscard]] bool has_lost_all_links(RecordCache& records) const;
   // Returns what the wall clock, as it is now, would have shown at `time`, when it showed `wall`.
   [[nodiscard]] UnixTime correct_wall_time(UnixTime wall, TimePoint time) const;
   void append_update(std::uint64_t number, RecordCache& records, OutageBatch& batch);

@@ -111,6 +111,7 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
       return std::nullopt;
     }
     operation.restore = std::move(put->restore);
+    operation.is_from_backup = operation.restore || put->is_from_backup;
     return start_change(operation, name, std::move(put->spec));
   }
   if (const auto* patch = std::get_if<PatchTunnel>(&operation.write)) {
@@ -401,7 +402,7 @@ void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel, Du
       .reason = operation.revision ? "reverted, because the new path was lost" : "",
       .clock_id = context_.clock_id,
       .monotonic_time = get_now(),
-      .is_restore = operation.restore && operation.demand && !tunnel.saved};
+      .is_restore = operation.is_from_backup && operation.demand && !tunnel.saved};
   if (const auto previous = log_.get_entries().find(key); previous != log_.get_entries().end()) {
     change.before = previous->second.value;
   }
@@ -457,10 +458,10 @@ void RequestHandler::apply_change(TunnelId id) {
     lifecycle_.take_down(tunnel, {tunnel.active ? ChangeCause::kRequest : ChangeCause::kRestoration,
                                   std::move(*operation.failure)});
   }
+  if (operation.is_from_backup && is_creation) {
+    lifecycle_.get_outages().record_restore(tunnel);
+  }
   if (operation.restore) {
-    if (is_creation) {
-      lifecycle_.get_outages().record_restore(tunnel);
-    }
     start_return_to_standby_path(tunnel, *operation.restore);
   }
   finish_operation(id, TunnelResult{table_.make_view(tunnel, false), is_creation,

@@ -60,6 +60,7 @@ class RequestHandler : HeadEndPart {
     Phase phase = Phase::kQueued;
     std::shared_ptr<const Demand> demand;  // Null for a deletion.
     std::optional<RestoreOptions> restore;
+    bool is_from_backup = false;
     TimePoint waiting_since = kNever;  // Its first setup counts the wait for a path from its arrival.
     bool needs_lsp = false;
     std::vector<std::uint64_t> dependent_numbers;  // Of the operations that wait for the tunnel that it adds.

@@ -22,11 +22,12 @@ struct BatchEntry {
   Decoded<PutTunnel> command;
 };
 
-BatchEntry decode_entry(const Json& entry, const std::string& user) {
+BatchEntry decode_entry(const Json& entry, const std::string& user, bool is_from_backup) {
   const bool has_name = entry.contains("name") && entry["name"].is_string();
   Decoded<PutTunnel> command = decode_json<PutTunnel>(entry);
   if (command) {
     command->user = user;
+    command->is_from_backup = is_from_backup;
   }
   // This value would match every revision.
   if (command && command->expected_revision == kAnyRevision) {
@@ -105,7 +106,8 @@ class BatchSource final : public BodySource, public std::enable_shared_from_this
 }  // namespace
 
 HttpResponse make_batch_response(ApiBackend& backend, std::string_view body,
-                                 std::function<bool()> is_abandoned, const std::string& user) {
+                                 std::function<bool()> is_abandoned, const std::string& user,
+                                 bool is_from_backup) {
   Decoded<Json> batch = parse_limited_json(body, kBatchLimits);
   if (!batch) {
     return make_reply_response(make_error(ErrorCode::kInvalidRequest, batch.error()));
@@ -122,7 +124,7 @@ HttpResponse make_batch_response(ApiBackend& backend, std::string_view body,
   }
   std::deque<BatchEntry> decoded_entries;
   for (const Json& entry : entries) {
-    decoded_entries.push_back(decode_entry(entry, user));
+    decoded_entries.push_back(decode_entry(entry, user, is_from_backup));
   }
   const std::size_t snapshot_bytes = decoded_entries.size() * sizeof(BatchEntry);
   return {

@@ -170,7 +170,9 @@ void get_metrics(const Call& call) {
 // Commands
 
 void put_tunnel(const Call& call) {
-  call.submit_command(call.get_tunnel_write(call.get_name(kNameSegment)));
+  PutTunnel write = call.get_tunnel_write(call.get_name(kNameSegment));
+  write.is_from_backup = call.request.is_from_backup;
+  call.submit_command(std::move(write));
 }
 
 void patch_tunnel(const Call& call) {
@@ -198,8 +200,9 @@ void switch_tunnel(const Call& call) {
 
 void submit_batch(const Call& call) {
   const BackgroundJob parse_batch = [call]() -> std::function<void()> {
-    return std::bind_front(call.respond, make_batch_response(call.services.backend, call.request.body,
-                                                             call.request.is_abandoned, call.request.user));
+    return std::bind_front(
+        call.respond, make_batch_response(call.services.backend, call.request.body, call.request.is_abandoned,
+                                          call.request.user, call.request.is_from_backup));
   };
   if (call.request.body.size() <= kMaxInlineBodyBytes) {
     parse_batch()();

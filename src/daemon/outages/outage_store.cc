@@ -52,6 +52,7 @@ constexpr const char* kAddedOutageSchema = R"(
     name BLOB, start INTEGER, router INTEGER, end INTEGER, PRIMARY KEY (name, start, router)) WITHOUT ROWID;
   CREATE INDEX IF NOT EXISTS unverified_periods_by_end ON unverified_periods (end);
   CREATE TABLE IF NOT EXISTS neighbors (name BLOB PRIMARY KEY, start INTEGER, end INTEGER) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS lost_tunnels (name BLOB PRIMARY KEY) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS last_change (id INTEGER PRIMARY KEY, name BLOB, uncorrected_time INTEGER);
   CREATE TABLE IF NOT EXISTS clock (
     transaction_count INTEGER, id INTEGER, wall_offset INTEGER, lead INTEGER, reversible_lead INTEGER,
@@ -236,6 +237,9 @@ void OutageStore::write_period(const TunnelPeriodUpdate& period) {
   run_sql("UPDATE tunnels SET end = max(start, ?) WHERE name = ? AND end = ?",
           {inherited && !is_loaded ? to_unix_us(session_->down_since) : start, period.name, kOpenEnd});
   if (period.kind != Kind::kEnded) {
+    if (inherited && !is_loaded) {
+      write_lost_tunnel(period.name);
+    }
     insert_period(period.kind, period.name, period.customer, from_unix_us(start));
   }
 }
@@ -247,7 +251,20 @@ void OutageStore::insert_period(TunnelPeriodUpdate::Kind kind, const std::string
       query_integer("SELECT 1 FROM tunnels WHERE name = ?", {name}) == 0) {
     write_unverified_period({.name = name, .end = std::exchange(start, UnixTime())});
   }
+  // Nobody has deleted a lost tunnel, so its service has continued.
+  if (query_integer("SELECT 1 FROM lost_tunnels WHERE name = ?", {name}) != 0) {
+    run_sql("DELETE FROM lost_tunnels WHERE name = ?", {name});
+    if (const UnixTime loss_time =
+            from_unix_us(query_integer("SELECT max(end) FROM tunnels WHERE name = ?", {name}));
+        loss_time < start) {
+      write_unverified_period({.name = name, .start = loss_time, .end = std::exchange(start, loss_time)});
+    }
+  }
   run_sql("INSERT INTO tunnels VALUES (NULL, ?, ?, ?, ?)", {name, customer, to_unix_us(start), kOpenEnd});
+}
+
+void OutageStore::write_lost_tunnel(const std::string& name) {
+  run_sql("INSERT OR IGNORE INTO lost_tunnels VALUES (?)", {name});
 }
 
 void OutageStore::write_outage(const OutageUpdate& update) {
@@ -407,6 +424,7 @@ void OutageStore::finish_pass(UnixTime recorded_until) {
         query_integer("SELECT max(end) FROM outages WHERE name = ? AND end < ?", {name, kOpenEnd});
     run_sql("UPDATE tunnels SET end = max(start, ?) WHERE id = ?",
             {std::max(end, last_outage_end), period.id});
+    write_lost_tunnel(name);
   }
   for (const auto& [name, id] : std::exchange(session_->inherited_outages, {})) {
     run_sql("UPDATE outages SET end = max(start, ?) WHERE id = ?", {end, id});
@@ -457,6 +475,8 @@ void OutageStore::delete_records(std::int64_t until_unix_us) {
         "UPDATE progress SET complete_since = max(complete_since, ?)"}) {
     run_sql(sql, {until_unix_us});
   }
+  run_sql("DELETE FROM lost_tunnels WHERE NOT EXISTS (SELECT * FROM tunnels WHERE name = lost_tunnels.name)",
+          {});
 }
 
 }  // namespace pomona

@@ -102,6 +102,8 @@ class OutageStore {
   // Adds the open row of a tunnel that has been in service since `start`, or was restored then.
   void insert_period(TunnelPeriodUpdate::Kind kind, const std::string& name, const std::string& customer,
                      UnixTime start);
+  // Marks a tunnel whose last period has ended without a deletion, since the request log has lost it.
+  void write_lost_tunnel(const std::string& name);
   void add_unknown_period(UnixTime start, UnixTime end);
   [[nodiscard]] Duration measure_clock_step(Instant now) const;
   void follow_clock(Instant now);

@@ -82,15 +82,16 @@ std::optional<UnixTime> OutageStore::date_change(const ChangeTime& time) const {
 UnixTime OutageStore::find_stop_time(const OutageSession& session, Duration clock_step) const {
   const UnixTime heartbeat_time =
       from_unix_us(std::max(heartbeat_.recorded_until_unix_us, heartbeat_.alive_until_unix_us));
+  // Without the reports of all neighbors, only the missing next heartbeat shows that it has stopped.
+  const UnixTime next_heartbeat_time = std::min(heartbeat_time + kMaxHeartbeatInterval,
+                                                session.start - clock_step + clock_.lead - Duration(1));
   for (const UnixTime wall : {session.future_activity_time, session.last_activity_time}) {
     if (const UnixTime time = wall + clock_.lead;
         time >= heartbeat_time && time <= heartbeat_time + kMaxActivityAfterHeartbeat) {
-      return time;
+      return session.has_lost_all_links ? time : std::max(time, next_heartbeat_time);
     }
   }
-  // Only the missing next heartbeat shows that it has stopped.
-  return std::min(heartbeat_time + kMaxHeartbeatInterval,
-                  session.start - clock_step + clock_.lead - Duration(1));
+  return next_heartbeat_time;
 }
 
 UnixTime OutageStore::find_last_record_time(const OutageSession& session) {

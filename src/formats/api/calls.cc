@@ -75,8 +75,11 @@ std::string make_tunnel_target(std::string_view name, std::string_view suffix = 
 }
 
 CommandCall make_call(const PutTunnel& put) {
-  return {{"PUT", make_tunnel_target(put.name), format_sparse_object(TunnelBody{put.spec, put.restore}),
-           put.expected_revision},
+  return {{.method = "PUT",
+           .target = make_tunnel_target(put.name),
+           .body = format_sparse_object(TunnelBody{put.spec, put.restore}),
+           .expected_revision = put.expected_revision,
+           .is_from_backup = put.is_from_backup},
           decode_result<TunnelResult>};
 }
 
@@ -262,7 +265,10 @@ ApiRequest make_batch_request(std::span<const PutTunnel> tunnels) {
   for (const PutTunnel& tunnel : tunnels) {
     entries.push_back(format_sparse_object(tunnel));
   }
-  return {"POST", "/v1/tunnel-batches", fmt::format(R"({{"tunnels":[{}]}})", fmt::join(entries, ","))};
+  return {.method = "POST",
+          .target = "/v1/tunnel-batches",
+          .body = fmt::format(R"({{"tunnels":[{}]}})", fmt::join(entries, ",")),
+          .is_from_backup = std::ranges::all_of(tunnels, &PutTunnel::is_from_backup)};
 }
 
 ApiRequest make_follow_request(const EventQuery& query, std::chrono::milliseconds batching_interval) {

@@ -19,6 +19,7 @@ struct ApiRequest {
   std::string body;
   std::optional<std::uint64_t> expected_revision;  // Sent as If-Match or If-None-Match.
   bool honors_retry_after = true;                  // If the client's options do too.
+  bool is_from_backup = false;                     // Sent as kFromBackupField.
 };
 
 struct ApiResponse {

@@ -10,6 +10,9 @@ namespace pomona {
 
 // The header field that names the router for which a request is meant.
 inline constexpr const char* kRouterNameField = "Pomona-Router";
+// If it is "true", the tunnels of the request are rows of a backup. Release 0.3.0 would refuse a new field of
+// the body.
+inline constexpr const char* kFromBackupField = "Pomona-From-Backup";
 
 struct RequestTarget {
   std::vector<std::string> segments;

@@ -239,6 +239,21 @@ Status write_backup(const Backup& backup, const fs::path& directory,
   });
 }
 
+bool is_backup_table(const fs::path& path) {
+  // A pipe could be read only once.
+  std::error_code ignored;
+  if (path.filename() != kTunnelsFileName || !fs::is_regular_file(path, ignored)) {
+    return false;
+  }
+  return read_file(path.parent_path() / kChecksumsFileName)
+      .and_then([&](const std::string& checksums) {
+        return read_file(path).and_then([&](const std::string& table) {
+          return verify_checksums(checksums, {{kTunnelsFileName, table}});
+        });
+      })
+      .has_value();
+}
+
 tl::expected<BackupRequests, std::string> read_backup_requests(const fs::path& directory) {
   return BackupDirectory::open_for_reading(directory)
       .and_then(read_complete_files)

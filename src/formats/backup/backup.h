@@ -47,6 +47,9 @@ tl::expected<void, std::string> write_backup(
     const Backup& backup, const std::filesystem::path& directory,
     const std::optional<std::string>& expected_version = std::nullopt);
 
+// Returns whether `path` is the table of tunnels of a backup, and still has its checksum.
+bool is_backup_table(const std::filesystem::path& path);
+
 // Refuses a backup with a missing, truncated or changed file.
 tl::expected<BackupRequests, std::string> read_backup_requests(const std::filesystem::path& directory);
 

@@ -61,7 +61,8 @@ HttpRequest copy_request_header(const RequestHeader& header) {
   HttpRequest request{
       .method = header.method() == http::verb::head ? "GET" : std::string(header.method_string()),
       .target = std::string(header.target()),
-      .router_name = std::string(header[kRouterNameField])};
+      .router_name = std::string(header[kRouterNameField]),
+      .is_from_backup = header[kFromBackupField] == "true"};
   for (const auto& field : header) {
     if (iequals(field.name_string().substr(0, 3), "If-") || field.name() == http::field::if_) {
       const auto name = field.name() == http::field::unknown ? field.name_string() : to_string(field.name());

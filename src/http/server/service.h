@@ -25,7 +25,8 @@ struct HttpRequest {
   bool is_memory_exhausted = false;  // The server has no memory to spare for a large snapshot.
   // Whether the client has closed the connection, or its own side of it.
   std::function<bool()> is_abandoned = [] { return false; };
-  std::string router_name;  // For which the request is meant, or empty.
+  std::string router_name;      // For which the request is meant, or empty.
+  bool is_from_backup = false;  // See kFromBackupField.
 };
 
 // A response body that is produced in slices. The connection asks for a slice only once the previous one is

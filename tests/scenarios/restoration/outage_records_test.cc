@@ -228,6 +228,23 @@ TEST_F(OutageRecords, SessionKnowsWhenTheNeighborsLastHeardTheRouter) {
   get_only_outage();
   EXPECT_LE(session.last_activity_time, crash_time + 10ms);
   EXPECT_GE(session.last_activity_time, crash_time - 1s);
+  EXPECT_TRUE(session.has_lost_all_links);
+}
+
+TEST_F(OutageRecords, SessionKnowsThatANeighborWhichCrashedTooReportsNoLoss) {
+  start_diamond();
+  cut_link("ac");
+  run_for(2500ms);
+  apply_action(KillRouterAction{"b"});
+  apply_action(KillRouterAction{"a"});
+  run_for(1s);
+  apply_action(StartRouterAction{"b"});
+  run_for(1s);
+  apply_action(StartRouterAction{"a"});
+
+  get_only_outage();
+  EXPECT_NE(session.last_activity_time, UnixTime());
+  EXPECT_FALSE(session.has_lost_all_links);
 }
 
 TEST_F(OutageRecords, PauseOfOverAnHourCountsFromItsStart) {

@@ -45,6 +45,7 @@ class OutageStoreTest : public testing::Test {
   void start_process(OutageBatch batch, bool follows_gap = false) {
     store.emplace(directory.get_path(), clock_id);
     batch.session = {now.wall, follows_gap, last_activity_time, saved_periods};
+    batch.session->has_lost_all_links = has_lost_all_links;
     write_pass(std::move(batch));
   }
 
@@ -93,6 +94,7 @@ class OutageStoreTest : public testing::Test {
   std::uint64_t last_number = 100;
   OutageLimits limits;
   UnixTime last_activity_time;  // The neighbors lose the router at its last heartbeat.
+  bool has_lost_all_links = true;
   std::vector<SavedPeriod> saved_periods;
   std::optional<OutageStore> store;
 };
@@ -161,6 +163,34 @@ TEST_F(OutageStoreTest, CrashThatNoNeighborReportsIsCertainOnlyAfterAMissingHear
   restart_with_tunnel();
 
   EXPECT_THAT(read_times(), ElementsAre(161s, 56s, 5s));
+}
+
+TEST_F(OutageStoreTest, LossOfOnlySomeLinksDoesNotDateACrash) {
+  last_activity_time = now.wall + 1s;
+  has_lost_all_links = false;
+  advance_time(60s);
+  restart_with_tunnel();
+
+  EXPECT_THAT(read_times(), ElementsAre(161s, 56s, 5s));
+}
+
+TEST_F(OutageStoreTest, TunnelThatVanishedWithoutADeletionIsUnknownUntilItReturns) {
+  Duration unknown_time{};
+  for (const Kind kind : {Kind::kRestored, Kind::kStarted}) {
+    for (const bool is_in_first_pass : {false, true}) {
+      advance_time(10s);
+      const OutageBatch creation{.periods = {{kind, "t", "Acme", now.wall}}};
+      start_process(is_in_first_pass ? creation : OutageBatch());
+      write_pass(is_in_first_pass ? OutageBatch() : creation);
+      unknown_time += 10s;
+      EXPECT_THAT(read_times(), ElementsAre(100s + unknown_time, 0s, unknown_time));
+    }
+  }
+
+  write_pass({.periods = {{Kind::kEnded, "t", "", now.wall}}});
+  advance_time(10s);
+  write_pass({.periods = {{Kind::kRestored, "t", "Acme", now.wall}}});
+  EXPECT_THAT(read_times(), ElementsAre(140s, 0s, 40s));
 }
 
 TEST_F(OutageStoreTest, ClockThatVisitsThePastAfterARebootKeepsTheStartOfTheOutage) {
