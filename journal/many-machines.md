@@ -118,7 +118,7 @@ The repairs went on for 15 s in runs 1 and 2, and ended within 4 s in run 3. Hea
 
 ## One machine with few cores
 
-`pomona-600` loses its 80 most central routers 200 ms into the burst, and the driver shares their cores. Each row is one run, beside builds and other labs. All but two are `-O1`.
+`pomona-600` loses its 80 most central routers 200 ms into the burst, and the driver shares their cores. Each row is one run, beside builds and other labs. Builds are `-O1` unless noted.
 The workload's last event is about 26 s after time 0. *Idle* is the time from then until the routers use under 2 cores, to within 4 s.
 
 | Cores | Commit | Violations | Working tunnels down, among those listed | Adjacencies lost | Idle after, s |
@@ -129,11 +129,12 @@ The workload's last event is about 26 s after time 0. *Idle* is the time from th
 | 4 | About `b10ccb5f` | 1,474 | 0 | 0 | 70 |
 | 4 | Also [no postponed reoptimization](bugs/postponed_reoptimization_outlasts_convergence.md): `2aa37fb3` | 2,098 | 0 | 0 | 50 |
 | 4 | `8a470e75`, and the attempt below | 3,333 | 0 | 0 | 65 |
+| 4 | **`7c5c555b`, optimized** | 194 | 0 | 0 | 32 |
 | 8 | `00cb518c` | 412 | 1 | 0 | Not measured |
 | 8 | About `94f2cd17`, optimized; `2aa37fb3` | 0; 0 | 0 | 0 | 10; 10 |
-| 16 | About `94f2cd17`; `2aa37fb3` | 0; 0 | 0 | 0 | 10; 10 |
+| 16 | About `94f2cd17`; `2aa37fb3`; `7c5c555b`, optimized | 0; 0; 0 | 0 | 0 | About 10 |
 
-**4 cores [still break promises](bugs/overload_collapses_network.md).** Their `down` events are late, answers take over 7 s, and the databases agree late. The driver gets 2 to 4% of the CPU time, and applies the pauses too late for some checks, so these runs are invalid too.
+**4 cores [still break promises](bugs/overload_collapses_network.md).** The databases agree late. Before the last row's run, `down` events were late too, and answers took over 7 s. The driver gets 2 to 4% of the CPU time, and applies the pauses too late for some checks, so all these runs are invalid too. The last one lists only that and P4.
 An audit of a network that still moves tunnels also lists leaks and missing reservations. The runs that had settled by then listed none.
 
 ## What failed
