@@ -87,6 +87,34 @@ It answers only with replies to queries that it sent after the head-end's arrive
 One traced run of 600 routers on 32 cores, built with `-O1`, and without the proxy: the requests made 11,400 attempts, and the last verdict came after 3.1 s. It ended early, so its checks do not count.
 Each round of ledger queries took 100 to 300 ms, and the last requests needed three to five. The cleanup's moves began at 1.5 s, beside them.
 
+Optimized builds on 32 cores, with the workload's churn cut short. No run broke a promise, and in each 2 to 6 tunnels stayed down. The last verdict is the longest latency of a request.
+
+| `-tight`, the cut in the burst | p99, ms | `bandwidth_restored_ms` | Bandwidth after 2 s | Last verdict, ms |
+| --- | --- | --- | --- | --- |
+| Seed 1, `f9383c67` | 189 | 712 | 97.9% | 2,316 |
+| Seed 1, `fb3103ea` | 93; 84 | 94; 93 | 99.3; 98.6% | 2,005; 2,865 |
+| Seed 7207, `f9383c67` | 87 | 94 | 99.5% | 2,488 |
+| Seed 7207, `fb3103ea` | 114 | 361 | 98.0% | 1,887 |
+
+**So no target is met, and these runs show no clear gain in the last verdict.** A fresh network of 152 routers on 8 cores, three runs each at `-O1`, had its last verdict after 683 to 700 ms, against 637 to 1,440.
+
+### An open regression against 0.3.0
+
+With seed 7207, alternating on a quiet machine, `7c5c555b` took 726, 788 and 316 ms until 97% of the bandwidth was back, and 0.3.0 took 115, 106 and 82. After 2 s they had 98.0 to 98.7% and 99.0 to 100%.
+The last verdicts came after 3.6 to 4.0 s and 3.0 to 3.5 s, with at most one 503 against 9 to 15. In another pair, `f9383c67` took 124 ms and the new commit 125.
+
+The figure has a threshold. About 3% of the bandwidth, in a few large tunnels, is still searching when the repair window ends, and the held requests then take the room. The cause of the difference is not proven.
+
+| Simulator, seed 7207, at three costs of a byte | `bandwidth_restored_ms` | Attempts of requests | Last verdict, ms |
+| --- | --- | --- | --- |
+| Requests spread after one refusal | 637; 512; 606 | 11,900 | 919; 950; 1,118 |
+| **After two, as in 0.3.0** | 498; 349; 336 | 13,200 | 851; 1,008; 1,055 |
+| After one, and repairs displace requests of any priority | 638; 589; 532 | 12,300 | 1,125; 940; 1,112 |
+| No early spreading, lasting reports or skipped records, and only links under a sixteenth are reported | 750; 527; 656 | 13,600 | 983; 1,312; 1,165 |
+
+Spreading steers requests to the wide links, which the large tunnels need. So it is undone for requests, although the tables above still have it.
+Real processes at `-O1` did not confirm the gain: 127 and 879 ms, against 492 before. The last row suggests that the other changes of this file are not the cause. The next step is to bisect between 0.3.0 and `f9383c67`, with ten runs a commit.
+
 ## What stands in the way
 
 - **The last verdict.** Even the oracle leaves 12,000 attempts against a limit of 7,500. The last requests make 15 in a row, on paths of 20 to 30 hops, while a hop waits 5 to 15 ms for a core. Each failed Path releases some bandwidth of the cut,
