@@ -152,12 +152,16 @@ void FailureNotifier::add_silence(wire::Frame& frame) const {
   }
 }
 
+bool FailureNotifier::accepts_failures(LinkId link) {
+  return get_version_(link) >= wire::PROTOCOL_VERSION_0_4 || !ted_.has_unproven_failures();
+}
+
 void FailureNotifier::add_known_failures(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
   add_silence(frame);
   const std::span<const LinkFailure> failures = ted_.get_failures();
   const std::uint64_t new_count =
       ted_.get_failure_count() - std::exchange(sent_failure_counts_[link], ted_.get_failure_count());
-  if (is_flooding_) {
+  if (is_flooding_ || new_count == 0 || !accepts_failures(link)) {
     return;
   }
   std::size_t byte_count = 0;
@@ -195,6 +199,9 @@ wire::FailureNotification FailureNotifier::make_notification(EdgeIndex edge) con
 void FailureNotifier::fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
   add_silence(frame);
   auto entry = pending_.extract(link);
+  if (!accepts_failures(link)) {
+    return;
+  }
   std::size_t byte_count = 0;
   for (wire::FailureNotification& notification : entry.mapped()) {
     if (byte_count >= max_bytes) {

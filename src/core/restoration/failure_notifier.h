@@ -15,6 +15,11 @@ class FailureNotifier {
  public:
   FailureNotifier(Context& context, TeDatabase& ted) : context_(context), ted_(ted) {}
 
+  // `get_version` returns the protocol version of the adjacency on an own link.
+  void set_version_source(std::function<std::uint32_t(LinkId)> get_version) {
+    get_version_ = std::move(get_version);
+  }
+
   void handle_adjacency_down(LinkId link);
   void handle_frame(const wire::Frame& frame, LinkId arrival_link);
 
@@ -58,9 +63,15 @@ class FailureNotifier {
   [[nodiscard]] EdgeList list_notified_edges(std::span<const GroupId> srlgs,
                                              const std::function<bool(NodeIndex)>& is_receiver);
   void add_silence(wire::Frame& frame) const;
+  // A neighbor of protocol version 3 takes each notification for a proof, so it gets none while some failures
+  // may be links that were only silent.
+  [[nodiscard]] bool accepts_failures(LinkId link);
 
   Context& context_;
   TeDatabase& ted_;
+  std::function<std::uint32_t(LinkId)> get_version_ = [](LinkId /*link*/) {
+    return wire::PROTOCOL_VERSION_0_4;
+  };
   TimePoint silence_end_time_;
   absl::flat_hash_map<LinkId, std::vector<wire::FailureNotification>> pending_;
   // The TED keeps only its latest failures, so it cannot stop a notification from circling.

@@ -28,6 +28,9 @@ class Restoration {
   void set_silence_source(std::function<bool(LinkId)> is_silent) {
     region_.set_silence_source(std::move(is_silent));
   }
+  void set_version_source(std::function<std::uint32_t(LinkId)> get_version) {
+    notifier_.set_version_source(std::move(get_version));
+  }
   [[nodiscard]] FailureNotifier& get_notifier() { return notifier_; }
   [[nodiscard]] const FailureNotifier& get_notifier() const { return notifier_; }
 

@@ -54,6 +54,10 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
            context.now.monotonic - adjacency->get_last_arrival_time() >
                get_lease_timers(adjacency->get_negotiated_timers()).keepalive_interval * 5 / 2;
   });
+  restoration.set_version_source([this](LinkId link) {
+    const Adjacency* adjacency = link_state.get_adjacencies().find_adjacency(link);
+    return adjacency != nullptr ? adjacency->get_protocol_version() : 0;
+  });
   // A full disk keeps the log from becoming ready, but not from knowing the tunnels.
   forwarding.set_current_tunnels_check([this] {
     return log.has_read_quorum() && tunnels_digest && tunnels_digest == log.find_state_digest() &&

@@ -389,7 +389,7 @@ std::optional<SetupResult> SetupEngine::handle_explanation(Setup& setup, Reason 
 bool SetupEngine::await_ledger_reports(Setup& setup, LedgerQueryReason query_reason) {
   SetupRound& round = setup.round;
   // The owner of a link that was only silent would confirm the database, and so the search that avoided it.
-  if (!setup.is_restoration() && ted_.has_unproven_failures()) {
+  if (ted_.has_unproven_failures()) {
     round.confirmation_start = kNever;
     queue_.set_state(setup, setup_state::HoldDown{}, get_now() + kYieldInterval);
     return true;

@@ -173,6 +173,52 @@ TEST_F(RegionRepairsBesideAPause, RequestIsNeitherRefusedNorPreempts) {
   apply_to_region<ResumeRouterAction>();
 }
 
+TEST_F(RegionRepairsBesideAPause, RestorationDoesNotPreempt) {
+  add_tunnel("r10/filler", {.tail_end = "r11", .bandwidth_mbps = 900});
+  add_tunnel("r00/high", {.tail_end = "r21", .bandwidth_mbps = 900, .priority = 0});
+  wait_for_convergence();
+  ASSERT_THAT(get_path("r00/high"), testing::Contains("r10_r20"));
+  lose_region_beside_pause();
+
+  cut_link("r10_r20");
+  run_for(2s);
+
+  EXPECT_THAT(get_path("r00/high"), testing::Contains("r00_r01"));
+  EXPECT_EQ(get_down_count("r10/filler"), 0);
+  repair_link("r10_r20");
+  apply_to_region<ResumeRouterAction>();
+}
+
+TEST_F(RegionRepairsBesideAPause, SilentLinkIsNotReportedOnLinksOfProtocolVersion3) {
+  std::map<LinkId, int> report_counts;  // By the link that carries the report.
+  get_network().set_output_hook([&](const std::string& /*router*/, Output& output) {
+    for (LinkFrame& link_frame : output.link_frames) {
+      wire::Frame frame;
+      frame.ParseFromString(link_frame.bytes);
+      for (const auto* notifications : {&frame.failures(), &frame.known_failures()}) {
+        for (const wire::FailureNotification& notification : *notifications) {
+          report_counts[link_frame.link] += LinkId{notification.link()} == make_link_id("r01_r11") ? 1 : 0;
+        }
+      }
+      if (frame.has_hello()) {
+        frame.mutable_hello()->set_max_version(wire::PROTOCOL_VERSION_0_3);
+        link_frame.bytes = frame.SerializeAsString();
+      }
+    }
+  });
+  restart_router("r77");
+  wait_for_convergence();
+  run_for(2s);
+
+  lose_region_beside_pause();
+  run_for(2s);
+
+  EXPECT_GT(report_counts[make_link_id("r60_r70")] + report_counts[make_link_id("r70_r71")], 0);
+  EXPECT_EQ(report_counts[make_link_id("r67_r77")] + report_counts[make_link_id("r76_r77")], 0);
+  get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
+  apply_to_region<ResumeRouterAction>();
+}
+
 TEST_F(RegionRepairsBesideAPause, TunnelSwitchesToAStandbyOnTheSilentLink) {
   add_tunnel("r00/t", {.tail_end = "r10", .bandwidth_mbps = 10, .protection = Protection::kStandby});
   wait_for_convergence();
