@@ -6,5 +6,6 @@ Status: open
 - **Test:** `tests/known_issues/scripts/write_times_out_without_explained_cause.py`.
 - **Since then:** the first seed passes, which may be only a change of timing.
 - **A second seed:** In 21192443, each silent failure in a ring cuts off the router that would have reported the previous one, for the request's 5 s. The 503 names the topology poll.
+- **A third seed:** 58202235, for a write of r1/t22. It passes at `f9383c67`, and was not traced.
 - **Attempt:** The checker excused that 503 if a link failure in the 2 s before the reply had cut a router off. A reviewer, a model, found that this could hide a stalled poll,
   or a broken fallback from polls to queries, so it was reverted. Why that fallback gave no verdict in this seed, with 33 routers, is not traced.

@@ -360,8 +360,9 @@ void DrainTable::update_advertisers(const DrainSources& sources) {
            std::ranges::count(sources.list_advertisers(make_catching_up_id()), router) == 0;
   };
   for (const auto& [drain, routers] : advertisers_) {
-    const bool is_withdrawn = sources.list_advertisers(make_drain_id(drain)).empty() &&
-                              (routers.empty() || std::ranges::any_of(routers, has_caught_up));
+    // An undrain's empty list stays until the next drain, since a router that has missed it may return.
+    const bool is_withdrawn =
+        std::ranges::any_of(routers, has_caught_up) && sources.list_advertisers(make_drain_id(drain)).empty();
     if (is_withdrawn || drains_.contains(drain) || !concerns_router(drain, settings_)) {
       append_note(make_advertisers_key(drain), std::nullopt);
     }

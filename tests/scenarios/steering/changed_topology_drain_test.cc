@@ -93,6 +93,15 @@ TEST_F(JoinedSrlg, DoesNotSaveADrainAgainThatItHasCleared) {
   start_holders();
 }
 
+TEST_F(JoinedSrlg, UndrainOutlastsTheReturnOfRoutersThatHaveMissedIt) {
+  stop_holders();
+  set_drain_at({"b"}, false);
+  start_holders();
+  stop_holders();
+  EXPECT_THAT(get_status("b").drains, IsEmpty());
+  start_holders();
+}
+
 TEST_F(JoinedSrlg, LearnsOfAnUndrainThatItHasMissed) {
   apply_action(KillRouterAction{"b"});
   run_for(2s);
