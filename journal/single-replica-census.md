@@ -39,7 +39,7 @@ so a tester's start on one empty disk lost a write within the promise.
 
 If former replicas are a read quorum of C, then at least two members of C have been replaced. Unless the set has shrunk, K has two members outside C, and both advertise a later state.
 So a census that misses at most one router outside C finds one. The unread routers are counted through their last known records. At most one may lack a record,
-and that one hides others only if it is a cut vertex. Only a start whose best state shows that the own disk is lost takes this census.
+and that one hides others only if it is a cut vertex. An only neighbor is one until its link is up, so none may lack a record before the connect timeout. Only a start whose best state shows that the own disk is lost takes this census.
 
 No rule does better beside dead routers. "Two of C run, and the third and two unrelated routers are dead" gives an empty disk the same inputs as "two of C were replaced while they were cut off, and all of K is dead".
 

@@ -99,9 +99,11 @@ bool CatchUp::needs_successor_census() const {
 }
 
 bool CatchUp::can_complete_census() const {
-  // A router without a record may hide others, but one alone does so only if it is a cut vertex.
+  // A router without a record may hide others, but one alone does so only if it is a cut vertex. That
+  // holds for an only neighbor until its link is up, so none is excused while the router still connects.
+  const std::size_t max_missing_count = is_connecting() ? 0 : 1;
   return unread_routers_.adjacent.empty() ||
-         (!needs_full_census() && unread_routers_.missing_record_count <= 1 &&
+         (!needs_full_census() && unread_routers_.missing_record_count <= max_missing_count &&
           subtract_names(unread_routers_.all, membership_.get_active_replicas()).size() <= 1);
 }
 

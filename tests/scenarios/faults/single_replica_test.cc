@@ -257,6 +257,44 @@ TEST_F(SingleReplica, RecoveryBesideADeadRouterKeepsTheTunnelsOfAnIntactDisk) {
   apply_action(StartRouterAction{"e"});
 }
 
+using SingleNeighbor = Scenario;
+
+TEST_F(SingleNeighbor, CensusWaitsForTheOnlyLink) {
+  start_network({{"ah"}, {"bh"}, {"ch"}, {"dh"}, {"eh"}});
+  const auto set_replicas = [this](std::vector<std::string> replicas) {
+    RouterSettings settings = get_simulator().get_settings("a");
+    settings.replicas = std::move(replicas);
+    ASSERT_EQ(get_outcome(wait_for_reply(submit_command("a", Reconfigure{settings}))), "ok");
+    run_for(5s);
+  };
+  set_replicas({"b", "c"});
+  const RouterSettings old_settings = get_simulator().get_settings("a");
+  add_tunnel("a/first", {.tail_end = "h", .bandwidth_mbps = 10});
+  apply_action(KillRouterAction{"b"});
+  set_replicas({"d", "c"});
+  apply_action(KillRouterAction{"c"});
+  set_replicas({"d", "e"});
+  add_tunnel("a/second", {.tail_end = "h", .bandwidth_mbps = 10});
+  for (const char* router : {"a", "d", "e", "h"}) {
+    apply_action(KillRouterAction{router});
+  }
+  get_simulator().edit_settings(old_settings);
+  for (const char* router : {"b", "c", "d", "e", "h"}) {
+    apply_action(StartRouterAction{router});
+  }
+  run_for(4s);
+
+  cut_link("ah");
+  apply_action(StartRouterAction{"a", DiskChoice::kEmpty});
+  run_for(500ms);
+  repair_link("ah");
+  run_for(6s);
+
+  ASSERT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("the configuration lacks replicas d, e"));
+  set_replicas({"d", "e"});
+  EXPECT_TRUE(find_tunnel("a/second"));
+}
+
 using TwoRouters = Scenario;
 
 TEST_F(TwoRouters, NeedNoLinkForTheirFirstStart) {
