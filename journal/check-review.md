@@ -128,3 +128,17 @@ A model that wrote none of them read each hunk that removes a line from a test o
 
 A second model read the first one's own changes, and accepted them: the return guard without unstable links, the deadline after an ended pause, the audit's concurrency, and the limit of 255 hops.
 The guard reuses the routers' `FlapDamper`, so it cannot find a bug in that class.
+
+### Changed checks of the work on a machine's loss
+
+Two models that wrote none of these changes judged them from the diffs. No checker in `src/verify` changed.
+
+| Check | Verdict | Reason |
+| --- | --- | --- |
+| `SustainedOverloadPostpones…`, `LateRouterPostponesTheRecord…`, `SharedBottleneck` | As strict, or stricter | Each had pinned a delay or a symptom that was the bug |
+| The tests of an outage's start, and `Availability.AgreesWith…` | Stricter | Unknown time must cover the failure, and an outage may start 0.45 s early instead of 5 s. A new exemption covers the 1.9 s after a silent cut that has ended |
+| `FullGroupDoesNotWait`, `StaysIfNoNeighborKnewItsGeneration`, `RefusalsAreReportedOnce…`, `WindowOpensAgain…`, the outage store's fixture, four tests of stall notices | Weaker or deleted at first, then restored | The deleted tests of stall notices had hidden a [lost adjacency](bugs/late_loop_loses_adjacency_to_previous_release.md). `WindowOpensAgain…` now allows one true alarm for one link |
+| A caveat in the manual about former replicas | Weaker, and removed | It stood in place of a fix. What remains is a [known issue](bugs/former_replicas_outvote_unreachable_successors.md), which the new exploration of reverted files leaves out |
+| Three tests of lowered age limits | Deleted with their code | Nothing replaces them for a late head-end whose liveness thread has no priority |
+| The expected failures of restores and of herding on long links | As strict | Their old cases are regular tests, and the scripts show what remains |
+| `SmallReleaseIsReportedOnlyIfItLasts`, which is new | Incomplete | It does not check that the timer alone reports a lasting release |

@@ -52,6 +52,26 @@ That is less than the [98.3% of one run with seed 1](machine-loss.md), and far l
 
 **That is a regression.** On Xeon cores, one run each of `f9383c67` and `fb3103ea` took 124 and 125 ms, with 98.8 and 98.4%, and their last verdicts came after 2.9 and 2.1 s. [full-cuts.md](full-cuts.md) has the work on this case.
 
+Seed 8311 alternated on a quiet host too, with no violation. `5b10b83f` still spreads a request's retries after one refusal. A slowest tunnel of 2,000 ms is one that the planner restores and the routers did not.
+
+| Case | Commit | 97% after, ms | Bandwidth after 2 s, % | p99, ms | Slowest tunnel, ms | Metric ratio | CPU s of the run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `-tight`, a site | 0.3.0 | 310, 271, 239 | 99.2, 99.8, 99.7 | 350, 587, 351 | 1,921, 1,943, 1,920 | 1.16, 1.20, 1.17 | 336, 350, 343 |
+| | `5b10b83f` | 358, 402, 394 | 99.7, 99.8, 99.1 | 371, 415, 376 | 1,765, 1,048, 833 | 1.15, 1.13, 1.13 | 324, 330, 327 |
+| `-overloaded`, a conduit | 0.3.0 | 517, 568, 773 | 107, 109, 103 | 975, 823, 837 | 1,969, 1,781, 1,920 | 1.04, 1.01, 1.02 | 560, 560, 556 |
+| | `5b10b83f` | 520, 475, 622 | 108, 112, 106 | 1,337, 1,094, 1,073 | 1,972, 1,987, 1,893 | 1.06, 1.10, 1.12 | 616, 625, 659 |
+| `-tight`, a conduit in the burst | 0.3.0 | 107, 91, 81 | 98.9, 99.4, 99.2 | 116, 86, 72 | 2,000 in each | 1.11, 1.12, 1.11 | 370, 369, 382 |
+| | `5b10b83f` | 108, 133, 209 | 100, 99.3, 99.7 | 102, 232, 213 | 1,448, 2,000, 2,000 | 1.11, 1.12, 1.11 | 362, 398, 373 |
+
+The last verdicts of that burst came after 3,424, 2,792 and 2,883 ms with 0.3.0, and after 3,618, 3,673 and 3,716. 0.3.0 failed 12, 7 and 14 requests, and `5b10b83f` none.
+**So the simulator's gains on full links did not appear on real processes.** Only the shortage's bandwidth and the site's slowest tunnel came sooner, and the shortage's paths are longer.
+No run has timed the later wait of preempting restorations for [unproven failures](bugs/region_loss_refuses_request_on_live_link.md).
+
+## The upgrade
+
+At `300f8ab4`, `router restart --all` upgraded `pomona-600` from 0.3.0 in one run on 32 cores, with 40,000 tunnels, 400 more with a standby path, 20 writes a second, and an availability report every 5 s.
+It took 53 s, and at most 558 ms for a router. No tunnel had an outage or changed its path, and no write was lost. Two of 1,058 writes got 503.
+
 ## Which correction costs what
 
 One run of each build under `perf` on 32 quiet Xeon cores, in CPU-seconds of all samples. The runs took 447 and 513 s by the routers' own count, and the site 56 and 69 ms.
