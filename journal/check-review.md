@@ -142,3 +142,7 @@ Two models that wrote none of these changes judged them from the diffs. No check
 | Three tests of lowered age limits | Deleted with their code | Nothing replaces them for a late head-end whose liveness thread has no priority |
 | The expected failures of restores and of herding on long links | As strict | Their old cases are regular tests, and the scripts show what remains |
 | `SmallReleaseIsReportedOnlyIfItLasts`, which is new | Incomplete | It does not check that the timer alone reports a lasting release |
+
+`test_a_resumed_router_does_not_trust_buffered_keepalives` failed once under the thread sanitizer. With 28 copies at once it failed in 13 of 84 runs, and in 1 of 84 if the pause began 3 s after the start. The adjacency ended 0.2 to 0.9 s late.
+That fits the lease grace that late slices of the start leave behind, so the test now waits those 3 s. Its pauses and its assertion are unchanged. The remaining failure was not traced, and the status shows no lag for which the test could wait instead.
+Two changes that assumed a race between the loop and the liveness thread after SIGCONT did not help, and were dropped.

@@ -65,7 +65,15 @@ Seed 8311 alternated on a quiet host too, with no violation. `5b10b83f` still sp
 
 The last verdicts of that burst came after 3,424, 2,792 and 2,883 ms with 0.3.0, and after 3,618, 3,673 and 3,716. 0.3.0 failed 12, 7 and 14 requests, and `5b10b83f` none.
 **So the simulator's gains on full links did not appear on real processes.** Only the shortage's bandwidth and the site's slowest tunnel came sooner, and the shortage's paths are longer.
-No run has timed the later wait of preempting restorations for [unproven failures](bugs/region_loss_refuses_request_on_live_link.md).
+
+`eca0326f` spreads requests later again, and its preempting restorations wait for [unproven failures](bugs/region_loss_refuses_request_on_live_link.md). It alternated with no violation. The cores waited 121 s in the first run of 0.3.0, and at most 33 s in the others.
+
+| Commit | A machine's loss, seed 9413: bandwidth after 2 s, % | 97% after, ms | CPU s | `-tight` in the burst, seed 7207: 97% after, ms | Last verdict, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 90.0, 91.1, 92.4 | Never | 587, 527, 471 | 112, 98, 62 | 3,276, 3,250, 3,150 |
+| `eca0326f` | 95.8, 97.3, 97.6 | Never, 1,915, 1,973 | 468, 428, 418 | **311, 700, 198** | 4,196, 3,372, 3,518 |
+
+So that wait costs nothing visible, and the regression on `-tight` remains.
 
 ## The upgrade
 

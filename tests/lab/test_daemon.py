@@ -521,6 +521,7 @@ def test_a_reload_applies_the_declared_load_and_cut(pair):
 
 def test_a_resumed_router_does_not_trust_buffered_keepalives(pair):
     b, c = pair
+    time.sleep(3)  # Late slices during the start lengthen b's leases, until it has run on time for 1 s.
     b.process.send_signal(signal.SIGSTOP)
     time.sleep(0.5 * HOLD_TIME_S)
     c.process.send_signal(signal.SIGSTOP)  # Its keepalives wait in b's socket, and it sends no close.
