@@ -120,7 +120,8 @@ def test_router_that_starts_again_gets_its_share_of_the_cores(create_lab):
     _, lab_weight = read_scheduler_group(other_ids[0])
     assert weight >= 2 * lab_weight / router_count
     if os.geteuid() == 0 and lab_weight > 1:
-        assert group != read_scheduler_group("self")[0]
+        # The file is empty in the root group, whose processes descend from init without a setsid.
+        assert group not in Path("/proc/self/autogroup").read_text().split()
         assert weight < lab_weight / 2
 
 
