@@ -45,6 +45,7 @@ void SimulatedSwitches::poll_routers() {
       if (const std::uint64_t boot_id = simulator_.get_boot_id(router); state.boot_id != boot_id) {
         simulator_.post_input(router, [this, router](Router& core) {
           switches_.at(router).boot_id = core.get_boot_id();
+          core.start_label_quarantine();  // As GET /v1/forwarding does for the admin token.
           simulator_.schedule_handler(
               switches_.at(router).delay,
               std::bind_front(&SimulatedSwitches::load_table, this, router, core.get_forwarding_table()));

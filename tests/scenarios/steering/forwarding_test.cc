@@ -292,6 +292,19 @@ TEST_F(Forwarding, ReadingTheTableStoresNoLabelRange) {
   EXPECT_EQ(get_entries("b").at(0).in_label, kMinLabel);
 }
 
+// No forwarder has acknowledged a version yet, and the switch of a sends the old label after its release.
+TEST_F(Forwarding, LabelIsQuarantinedBeforeTheFirstAcknowledgment) {
+  start_network({{"ab"}});
+  get_network().attach_forwarders({190ms, 150ms});
+  run_for(1ms);
+  add_tunnel("a/deleted", {.tail_end = "b", .bandwidth_mbps = 100});
+  const Label label = get_entries("b").at(0).in_label;
+  ASSERT_EQ(get_outcome(delete_tunnel("a/deleted")), "ok");
+  run_for(5ms);
+  add_tunnel("a/video", {.tail_end = "b", .bandwidth_mbps = 100});
+  EXPECT_NE(get_entries("b").at(0).in_label, label);
+}
+
 // Each router is paused just before it would notice the failure of the next one.
 TEST_F(Forwarding, EntryOfAnUnconfirmedTunnelSaysSo) {
   start_network({{"ab"}, {"bc"}, {"cd"}, {"de"}, {"ef"}, {"fg"}, {"gh"}});
