@@ -144,5 +144,4 @@ Two models that wrote none of these changes judged them from the diffs. No check
 | `SmallReleaseIsReportedOnlyIfItLasts`, which is new | Incomplete | It does not check that the timer alone reports a lasting release |
 
 `test_a_resumed_router_does_not_trust_buffered_keepalives` failed once under the thread sanitizer. With 28 copies at once it failed in 13 of 84 runs, and in 1 of 84 if the pause began 3 s after the start. The adjacency ended 0.2 to 0.9 s late.
-That fits the lease grace that late slices of the start leave behind, so the test now waits those 3 s. Its pauses and its assertion are unchanged. The remaining failure was not traced, and the status shows no lag for which the test could wait instead.
-Two changes that assumed a race between the loop and the liveness thread after SIGCONT did not help, and were dropped.
+It had [two causes](bugs/resumed_loop_trusts_lease_of_stopped_thread.md): a race, which is fixed, and a documented grace, which the test's pause now outlasts. A scenario keeps the old timing.

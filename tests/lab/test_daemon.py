@@ -23,6 +23,7 @@ pytestmark = pytest.mark.sanitized
 
 NEW_SECRET = "new-secret-0123456789"
 HOLD_TIME_S = 0.8
+MAX_LEASE_GRACE_S = 9
 
 
 @pytest.fixture
@@ -520,12 +521,12 @@ def test_a_reload_applies_the_declared_load_and_cut(pair):
 
 
 def test_a_resumed_router_does_not_trust_buffered_keepalives(pair):
+    """The pause outlasts every extension of a lease, so b's lag before it cannot keep the link up."""
     b, c = pair
-    time.sleep(3)  # Late slices during the start lengthen b's leases, until it has run on time for 1 s.
     b.process.send_signal(signal.SIGSTOP)
     time.sleep(0.5 * HOLD_TIME_S)
     c.process.send_signal(signal.SIGSTOP)  # Its keepalives wait in b's socket, and it sends no close.
-    time.sleep(HOLD_TIME_S)
+    time.sleep(2 * HOLD_TIME_S + MAX_LEASE_GRACE_S)
     b.process.send_signal(signal.SIGCONT)
     assert not b.is_link_up("b-c")
 

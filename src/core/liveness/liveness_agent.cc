@@ -150,6 +150,7 @@ LivenessOutput LivenessAgent::run_pass(TimePoint now, const LoopState& loop) {
     due_time_ = std::min(due_time_,
                          output.is_loop_urgent ? now + kSaturatedScanInterval : deadline + kUrgentReportLag);
   }
+  channel_.set_pass_time(now);
   output.wakes_loop = output.wakes_loop && channel_.post_notification();
   planned_time_ = get_deadline();
   return output;

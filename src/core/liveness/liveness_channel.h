@@ -104,6 +104,8 @@ class LivenessChannel {
   // Whether the thread has changed a session's flags, or has found evidence that is late or has returned.
   [[nodiscard]] bool has_notification() const { return has_notification_; }
   bool take_notification() { return has_notification() && has_notification_.exchange(false); }
+  // The start of the thread's last complete pass.
+  [[nodiscard]] TimePoint get_pass_time() const { return pass_time_; }
 
   // For the thread.
   const liveness_command::Variant* pop_command() { return commands_.pop_value(); }
@@ -112,6 +114,8 @@ class LivenessChannel {
   }
   // Precedes the last pop_command before a sleep, so that no wake-up is lost.
   void set_wakeup_time(TimePoint time) { wakeup_time_ = time; }
+  // Follows the pass's changes of the sessions.
+  void set_pass_time(TimePoint time) { pass_time_ = time; }
   // Returns whether the host must wake the loop.
   [[nodiscard]] bool post_notification() { return !has_notification_.exchange(true); }
 
@@ -122,6 +126,7 @@ class LivenessChannel {
   SpscQueue<liveness_command::Variant> commands_;
   std::atomic<TimePoint> wakeup_time_ = kNever;
   std::atomic<TimePoint> report_deadline_ = kNever;
+  std::atomic<TimePoint> pass_time_;
   std::atomic<bool> has_notification_ = false;
 
   // Only the loop uses these.

@@ -47,11 +47,17 @@ void LivenessSessions::exchange_state(Adjacency& adjacency, LivenessSession& ses
   session.hold_time.store(timers.hold_time, std::memory_order_relaxed);
   session.announced_hold_time.store(adjacency.choose_announced_timers().hold_time, std::memory_order_relaxed);
   session.link_rate.store(get_link_rate(adjacency), std::memory_order_relaxed);
+  // A renewal echoes a datagram of the thread, so no unread one can extend its lease beyond this term. The
+  // loop may be the first to run after a pause of the process, and then applies its own lease and grace.
+  const Timers lease_timers = get_lease_timers(timers);
+  const bool is_thread_stalled =
+      context_.now.monotonic - channel_.get_pass_time() >=
+      lease_timers.keepalive_interval + lease_timers.hold_time + session.round_trip.load();
   // The thread writes the flags last.
   const ThreadLease lease{
-      .is_held = session.holds_lease,
+      .is_held = !is_thread_stalled && session.holds_lease,
       .is_relayed = session.relays_ages && !adjacency.needs_own_ages(context_.now.monotonic),
-      .max_grace = session.max_grace,
+      .max_grace = is_thread_stalled ? Duration::max() : session.max_grace.load(),
       .round_trip = session.round_trip,
       .expiry = session.expiry,
       .silence_expiry = session.silence_expiry,
@@ -80,6 +86,8 @@ void LivenessSessions::apply_notification() {
   if (channel_.take_notification()) {
     update_links();
     evidence_.handle_thread_notification();
+  } else if (context_.now.monotonic - channel_.get_pass_time() >= Timers{}.hold_time) {
+    update_links();  // A stalled thread sends no notification.
   }
 }
 

@@ -122,6 +122,10 @@ void SimulatedHost::stall_loop(LoopStall stall, Duration duration) {
   schedule_slice(busy_until_);
 }
 
+void SimulatedHost::stall_liveness_thread(Duration duration) {
+  liveness_->stall_until(environment_.scheduler.get_time() + duration);
+}
+
 void SimulatedHost::pause_process() {
   state_ = ProcessState::kPaused;
   if (liveness_) {

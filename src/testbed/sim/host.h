@@ -43,6 +43,7 @@ class SimulatedHost {
   void pause_process();
   void resume_process();
   void stall_loop(LoopStall stall, Duration duration);
+  void stall_liveness_thread(Duration duration);
   void jump_wall_clock(Duration amount) { wall_clock_offset_ += amount; }
 
   // Inputs with the same `source` keep their order. A dead host ignores the input.

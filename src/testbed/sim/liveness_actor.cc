@@ -39,6 +39,10 @@ void LivenessActor::run_step() {
     return;
   }
   const TimePoint time = environment_.scheduler.get_time();
+  if (time < stall_end_) {
+    schedule_step(stall_end_);
+    return;
+  }
   for (auto entry = datagrams_.begin(); entry != datagrams_.end() && entry->first <= time;
        entry = datagrams_.erase(entry)) {
     agent_.handle_datagram(entry->second.session, entry->second.bytes, entry->first + clock_offset_);

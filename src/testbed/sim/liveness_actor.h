@@ -1,5 +1,5 @@
-// The liveness thread of one router process in virtual time. It has a core whenever it needs one, and stops
-// only with its process. With an even seed no datagram wakes it, as on links within one machine.
+// The liveness thread of one router process in virtual time. It has a core whenever it needs one, unless a
+// test stalls it. With an even seed no datagram wakes it, as on links within one machine.
 #pragma once
 
 #include <map>
@@ -28,6 +28,8 @@ class LivenessActor : public std::enable_shared_from_this<LivenessActor> {
   void post_datagram(LivenessSessionId session, TimePoint arrival_time, std::string bytes);
   void wake_thread() { schedule_step(environment_.scheduler.get_time()); }
   void set_paused(bool is_paused);
+  // The thread gets no core before the virtual time `time`.
+  void stall_until(TimePoint time) { stall_end_ = time; }
 
  private:
   void schedule_step(TimePoint time);
@@ -40,6 +42,7 @@ class LivenessActor : public std::enable_shared_from_this<LivenessActor> {
   Callbacks callbacks_;
   std::multimap<TimePoint, LivenessDatagram> datagrams_;
   TimePoint next_step_time_ = kNever;
+  TimePoint stall_end_;
   bool is_paused_ = false;
 };
 

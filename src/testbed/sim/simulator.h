@@ -42,6 +42,9 @@ class Simulator final : public Testbed {
   void stall_loop(const std::string& router, LoopStall stall, Duration duration) {
     get_host(router).stall_loop(stall, duration);
   }
+  void stall_liveness_thread(const std::string& router, Duration duration) {
+    get_host(router).stall_liveness_thread(duration);
+  }
   void set_link_conditions(const std::string& link, const LinkConditions& conditions);
   void set_disk_health(const std::string& router, DiskHealth health);
   // Separates `side` from the other routers on the management network. An empty set heals the partition.

@@ -207,6 +207,31 @@ TEST_F(LivenessThreadTest, HungLoopEndsTheEvidenceInTimeAndThenItsAdjacencies) {
   run_for(3s);
 }
 
+// The keepalives of b's first 400 ms wait in a's sockets, and b sends no close.
+TEST_F(LivenessThreadTest, LoopThatResumesBeforeItsThreadEndsAnExpiredLease) {
+  for (const Duration thread_delay : {0ms, 100ms}) {
+    start_chain(1);
+    ASSERT_EQ(get_counter("a", "relayed_links"), 1);
+    apply_action(PauseRouterAction{"a"});
+    run_for(Timers{}.hold_time / 2);
+    apply_action(PauseRouterAction{"b"});
+    run_for(Timers{}.hold_time);
+    get_simulator().stall_liveness_thread("a", thread_delay);
+    apply_action(ResumeRouterAction{"a"});
+    EXPECT_FALSE(get_link("ab").is_up) << thread_delay.count();
+    apply_action(ResumeRouterAction{"b"});
+    TearDown();
+  }
+}
+
+TEST_F(LivenessThreadTest, LoopsKeepTunnelsAndAdjacenciesOfAStalledThread) {
+  start_chain(3);
+  get_simulator().stall_liveness_thread("b", 5s);
+  run_for(7s);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+  EXPECT_EQ(get_counter("b", "adjacency_losses"), 0);
+}
+
 // c gives the label of the broken LSP to a working one, and b handles neither the PathErr nor that Resv.
 TEST_F(LivenessThreadTest, ReusedLabelConfirmsNoBrokenTunnelBehindALateLoop) {
   start_network({{"ab"}, {.name = "bc", .delay = 30ms}, {"cd"}, {"ce"}},
