@@ -52,6 +52,12 @@ DrainId make_catching_up_id() {
   return make_drain_id({DrainKind::kSrlg, ""});
 }
 
+// A record lists this for an adopted drain whose advertisers are unreachable. Other routers adopt the drain,
+// but save no advertiser for it, so routers that retain it do not keep each other drained.
+DrainId make_retained_id(const Drain& drain) {
+  return DrainId{to_integer(make_group_id("retained/" + make_key(drain)))};
+}
+
 // Returns whether `link` is the new name of a drained link that has left `settings`. That is each new link to
 // its neighbor, unless a new name is saved and still configured.
 bool is_new_name(const LinkSettings& link, const std::vector<std::string>& identity,
@@ -413,8 +419,9 @@ void DrainTable::adopt_drains(const std::function<bool(DrainId)>& is_advertised)
     }
     if (const auto saved = advertisers_.find(drain); saved != advertisers_.end() && !saved->second.empty()) {
       unadvertised_drains_.insert(drain);
+      return false;
     }
-    return !unadvertised_drains_.contains(drain);
+    return !is_advertised(make_retained_id(drain));
   });
   adopted_drains_ = std::move(candidates);
 }
@@ -430,6 +437,9 @@ std::vector<DrainId> DrainTable::list_advertised_drains() const {
       std::ranges::any_of(settings_.links, [](const LinkSettings& link) { return !link.srlgs.empty(); }) &&
       ids.size() < compute_max_drain_count(settings_)) {
     ids.push_back(make_catching_up_id());
+  }
+  for (const Drain& drain : unadvertised_drains_) {
+    ids.push_back(make_retained_id(drain));
   }
   return ids;
 }

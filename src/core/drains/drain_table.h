@@ -3,7 +3,8 @@
 //
 // The drain of an SRLG or a router also applies where it was not saved: each router adopts those that a
 // reachable router advertises. That covers a link that joins the SRLG, and a router that was dead. A router
-// also saves who advertises an SRLG's drain, so that the drain stays while none of them is reachable.
+// also saves who advertises an SRLG's drain, so that the drain stays while none of them is reachable. It
+// advertises that drain as retained meanwhile.
 #pragma once
 
 #include <deque>
@@ -59,7 +60,7 @@ class DrainTable {
   [[nodiscard]] std::set<Drain> get_drains() const;
   // Who has saved `drain`, when and why.
   [[nodiscard]] DrainView describe_drain(const Drain& drain) const;
-  // The saved drains that other routers may need to adopt.
+  // The saved and the retained drains that other routers may need to adopt.
   [[nodiscard]] std::vector<DrainId> list_advertised_drains() const;
   [[nodiscard]] bool is_router_drained() const;
   [[nodiscard]] std::set<LinkId> get_drained_links() const;

@@ -102,6 +102,19 @@ TEST_F(JoinedSrlg, UndrainOutlastsTheReturnOfRoutersThatHaveMissedIt) {
   start_holders();
 }
 
+TEST_F(JoinedSrlg, RetainedDrainCoversALinkThatJoinsLaterAndEndsWithTheUndrain) {
+  stop_holders();
+  ASSERT_EQ(get_outcome(reconfigure_link("de", [](LinkSettings& link) { link.srlgs = {"conduit"}; })), "ok");
+  run_for(2s);
+  EXPECT_TRUE(get_link("de").is_drained);
+  EXPECT_THAT(get_status("d").drains, IsEmpty());
+
+  start_holders();
+  set_drain_at({"x", "y"}, false);
+  EXPECT_FALSE(get_link("bc").is_drained);
+  EXPECT_FALSE(get_link("de").is_drained);
+}
+
 TEST_F(JoinedSrlg, LearnsOfAnUndrainThatItHasMissed) {
   apply_action(KillRouterAction{"b"});
   run_for(2s);
