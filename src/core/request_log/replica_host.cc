@@ -274,6 +274,7 @@ void ReplicaHost::defer_response(const Request& request, const wire::OwnerFrame&
     status.set_storage(is_storage_failing_ ? wire::ReplicaStatus::STORAGE_FAILING
                                            : wire::ReplicaStatus::STORAGE_WORKING);
     status.set_has_only_links_to_owner(neighbors_.size() == 1 && neighbors_.contains(request.owner));
+    status.set_hosts_outages(true);
     if (frame.hello().replicas_size() == 1) {
       status.mutable_neighbors()->Assign(neighbors_.begin(), neighbors_.end());
     }
