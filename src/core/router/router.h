@@ -100,7 +100,8 @@ class Router {
   [[nodiscard]] StatusView get_status();
   // Identifies the monotonic clock in the change records. It is the `clock_id` of the OutageStore.
   void set_clock_id(std::uint64_t clock_id);
-  // These two fail like the tunnel queries. See OutageRecorder.
+  // The tunnel queries and the next two calls fail with this error. See OutageRecorder.
+  [[nodiscard]] std::optional<CommandError> find_read_error() const;
   [[nodiscard]] tl::expected<OutageBatch, CommandError> take_outage_batch(bool restarts_session);
   [[nodiscard]] tl::expected<ChangeSegments, CommandError> get_change_segments() const;
   [[nodiscard]] DrainView describe_drain(const Drain& drain) const;

@@ -7,6 +7,10 @@ void Router::set_clock_id(std::uint64_t clock_id) {
   modules_->context.clock_id = static_cast<std::uint32_t>(clock_id);
 }
 
+std::optional<CommandError> Router::find_read_error() const {
+  return modules_->find_read_error();
+}
+
 tl::expected<OutageBatch, CommandError> Router::take_outage_batch(bool restarts_session) {
   modules_->report_evidence();
   if (auto error = modules_->find_read_error()) {
