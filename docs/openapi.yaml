@@ -1269,6 +1269,7 @@ components:
                 search_count: {type: integer}
                 detour_count: {type: integer}
                 used_plan: {type: boolean}
+                gives_way: {type: boolean, description: "The move frees bandwidth for another tunnel, and need not shorten the path."}
         - description: A reservation on an own link direction changed. The identifiers are hashes of the names.
           required: [link_id, tunnel_id, bandwidth_mbps, reserved_mbps, reservable_mbps]
           properties:

@@ -18,6 +18,7 @@ struct SetupTrace {
   std::uint32_t search_count = 0;
   std::uint32_t detour_count = 0;
   bool used_plan = false;
+  bool gives_way = false;  // The move frees bandwidth for the earlier path of another tunnel.
 };
 
 enum class TunnelState : std::uint8_t { kUp, kDown, kDeleted };

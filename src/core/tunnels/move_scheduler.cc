@@ -84,6 +84,7 @@ void MoveScheduler::finish_move(SetupResult result) {
   if (move.lsp && move.signals_standby) {
     lifecycle_.activate_standby(tunnel, std::move(*move.lsp), move.trace);
   } else if (move.lsp) {
+    move.trace.gives_way = move.kind == SetupKind::kRecoveryMove;
     lifecycle_.activate_lsp(
         tunnel, std::move(*move.lsp), policy.cause, move.trace,
         tunnel.standby ? std::exchange(tunnel.standby->reroute_lsp, std::nullopt) : std::nullopt);

@@ -294,7 +294,8 @@ void TunnelLifecycle::replace_active(Tunnel& tunnel, Lsp lsp, ChangeCause cause,
     tunnel.get_or_add_standby().is_pinned &= keeps_route && tunnel.is_protected();
     update_standby(tunnel, std::move(standby), cause);
   }
-  record_activation(tunnel, cause, trace);
+  record_activation(tunnel, cause, trace,
+                    trace.gives_way ? "gave way to a tunnel that has lost its path: " : "");
 }
 
 void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, RepairedMessage repaired) {

@@ -386,6 +386,7 @@ void visit_fields(auto& fields, Is<SetupTrace> auto& setup) {
   fields.add("search_count", setup.search_count);
   fields.add("detour_count", setup.detour_count);
   fields.add("used_plan", setup.used_plan);
+  fields.add_optional("gives_way", setup.gives_way);
 }
 
 void visit_fields(auto& fields, Is<TunnelEvent> auto& event) {

@@ -48,6 +48,8 @@ TEST_F(EarlierPath, TunnelLeavesThePathOfALateHeadEnd) {
   wait_for_convergence();
   EXPECT_TRUE(get_tunnel("b/large").is_up);
   EXPECT_EQ(get_down_count("a/small"), down_count);
+  EXPECT_TRUE(get_events("a/small").back().setup.gives_way);
+  EXPECT_THAT(get_tunnel("a/small").history.back().message, testing::StartsWith("gave way"));
 
   // The earlier path outlives a crash of the head-end that has left it.
   run_for(4min);  // An earlier second loss would make the links of b unstable.
