@@ -88,6 +88,10 @@ class Adjacency {
   [[nodiscard]] const std::string& get_neighbor() const { return neighbor_; }
   [[nodiscard]] bool is_connected() const { return connection_.has_value(); }
   [[nodiscard]] bool is_up() const { return connection_ && connection_->is_up; }
+  // Whether the link works in both directions, but the damping at either end still delays the adjacency.
+  [[nodiscard]] bool is_coming_up() const {
+    return connection_ && !is_up() && get_last_echo_time() >= get_connection_time();
+  }
   // Such a connection ignores all frames. It stays open until the peer closes it or the handshake times out,
   // so that the peer gets this end's hello and reports the cause too.
   [[nodiscard]] bool is_peer_incompatible() const { return connection_ && connection_->is_peer_incompatible; }

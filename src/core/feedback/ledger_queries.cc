@@ -184,8 +184,9 @@ void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
     for (const Mbps gain_mbps : ledger->compute_claim_gains()) {
       link.add_claimed_mbps(static_cast<std::uint32_t>(gain_mbps));
     }
-    link.set_topology_digest(are_drains_known_ ? compute_edge_digest(edge) + links_digest
-                                               : kUnknownDrainsDigest);
+    const std::uint64_t digest =
+        compute_edge_digest(edge) + links_digest + (is_adjacency_coming_up_(id) ? kComingUpDigestOffset : 0);
+    link.set_topology_digest(are_drains_known_ ? digest : kUnknownDrainsDigest);
   }
   sender_(RouterId{query.sender()}, payload);
 }

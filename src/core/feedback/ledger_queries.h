@@ -19,6 +19,8 @@ class DatagramPayload;
 }  // namespace wire
 
 inline constexpr std::uint64_t kUnknownDrainsDigest = 0;
+// An owner adds this to the digest of a link that works, but that damping still holds down.
+inline constexpr std::uint64_t kComingUpDigestOffset = 1;
 
 // What the owner of an edge has replied.
 struct LedgerReport {
@@ -42,9 +44,10 @@ class LedgerQueries {
                 Sender sender)
       : context_(context), own_id_(own_id), graph_(graph), ledger_(ledger), sender_(std::move(sender)) {}
 
-  // `is_adjacency_up` tells the state of an own link, which the own record may not show yet.
-  void set_adjacency_source(std::function<bool(LinkId)> is_adjacency_up) {
-    is_adjacency_up_ = std::move(is_adjacency_up);
+  // These tell the state of an own link, which the own record may not show yet.
+  void set_adjacency_sources(std::function<bool(LinkId)> is_up, std::function<bool(LinkId)> is_coming_up) {
+    is_adjacency_up_ = std::move(is_up);
+    is_adjacency_coming_up_ = std::move(is_coming_up);
   }
   // While its drains are unknown, this router confirms no other router's view of its links.
   void set_drains_known(bool are_known) { are_drains_known_ = are_known; }
@@ -98,6 +101,7 @@ class LedgerQueries {
   const Ledger& ledger_;
   Sender sender_;
   std::function<bool(LinkId)> is_adjacency_up_;
+  std::function<bool(LinkId)> is_adjacency_coming_up_;
   bool are_drains_known_ = true;
   std::map<EdgeKey, EdgeState> edges_;
   std::map<RouterId, std::vector<LinkId>> queued_links_;

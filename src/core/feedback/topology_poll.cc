@@ -84,8 +84,11 @@ const TopologyPoll::Partition& TopologyPoll::get_partition() {
     const Node& node = graph_.get_node(index);
     std::uint64_t links_digest = 0;
     for (std::size_t position = 0; position < node.out_edges.size(); ++position) {
-      links_digest +=
-          graph_.get_edge(node.out_edges[position]).is_usable ? to_integer(node.out_links[position]) : 0;
+      if (const EdgeIndex edge = node.out_edges[position]; graph_.get_edge(edge).is_usable) {
+        links_digest += to_integer(node.out_links[position]);
+      } else {
+        partition.down_edges.push_back(edge);
+      }
     }
     partition.digests.links += hash_router_links(node.id, links_digest);
     partition.digests.boundary ^= hash_router_links(node.id, 0);
@@ -95,6 +98,13 @@ const TopologyPoll::Partition& TopologyPoll::get_partition() {
   }
   context_.budget.charge(2 * partition.router_count * kNodeVisitUnits);
   return partition;
+}
+
+std::vector<EdgeIndex> TopologyPoll::list_unstable_down_edges() {
+  std::vector<EdgeIndex> edges;
+  std::ranges::copy_if(get_partition().down_edges, std::back_inserter(edges),
+                       [this](EdgeIndex edge) { return graph_.get_edge(edge).is_unstable; });
+  return edges;
 }
 
 bool TopologyPoll::is_confirmed(TimePoint since) {

@@ -46,11 +46,15 @@ class TopologyPoll {
   [[nodiscard]] bool can_replace_queries(std::size_t router_count);
   // The number of routers that this one reaches.
   [[nodiscard]] std::size_t get_router_count() { return get_partition().router_count; }
+  // The down edges of those routers that keep failing. A poll does not show whether they are coming up.
+  [[nodiscard]] std::vector<EdgeIndex> list_unstable_down_edges();
   // Asks the coordinator, unless a recent request has left at `since` or later.
   void request_poll(TimePoint since);
   // Whether a poll that was requested at `request_time` has neither confirmed `since` nor is overdue.
   [[nodiscard]] bool is_awaiting_result(TimePoint since, TimePoint request_time);
   [[nodiscard]] std::uint64_t get_result_count() const { return result_count_; }
+  // When the poll of the latest result was requested.
+  [[nodiscard]] TimePoint get_result_request_time() const { return result_request_time_; }
 
   // The coordinator's next poll.
   [[nodiscard]] TimePoint get_next_deadline() const { return requests_.empty() ? kNever : next_poll_time_; }
@@ -73,6 +77,7 @@ class TopologyPoll {
     Duration max_delay{};  // From this router.
     Digests digests;
     std::vector<EdgeIndex> tree_edges;  // By node: the last edge of its path of least delay.
+    std::vector<EdgeIndex> down_edges;
   };
 
   // The time of each head-end's latest request, on its own clock.

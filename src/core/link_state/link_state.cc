@@ -207,6 +207,11 @@ bool LinkState::is_adjacency_up(LinkId link) const {
   return get_adjacency_id(link) != 0;
 }
 
+bool LinkState::is_adjacency_coming_up(LinkId link) const {
+  const Adjacency* adjacency = std::as_const(modules_->adjacencies).find_adjacency(link);
+  return adjacency != nullptr && adjacency->is_coming_up() && !is_adjacency_up(link);
+}
+
 std::uint64_t LinkState::get_adjacency_id(LinkId link) const {
   return modules_->adjacencies.get_adjacency_id(link);
 }

@@ -83,6 +83,8 @@ class LinkState {
   // Returns the changes since the last call, in order. A new adjacency follows the end of the old one.
   std::vector<AdjacencyChange> take_adjacency_changes();
   [[nodiscard]] bool is_adjacency_up(LinkId link) const;
+  // See Adjacency::is_coming_up.
+  [[nodiscard]] bool is_adjacency_coming_up(LinkId link) const;
   // Returns 0 while the adjacency is down.
   [[nodiscard]] std::uint64_t get_adjacency_id(LinkId link) const;
   // Whether either end reports that the link keeps failing.

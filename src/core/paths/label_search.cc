@@ -58,6 +58,7 @@ std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request
             .max_hops = std::min(constraints.max_hops.value_or(kMaxHopCount), kMaxHopCount),
             .compares_hops = constraints.max_hops || request.prunes_long_paths,
             .compares_metric = request.query.max_metric && !request.query.spread_seed,
+            .counts_penalties = request.query.objective == SearchObjective::kCost,
             .objective = request.query.objective};
   if (constraints.max_delay || request.prunes_long_paths) {
     pass.max_delay_us = static_cast<std::uint32_t>(
@@ -86,14 +87,22 @@ std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request
     pass.compares_hops = true;
     result = run_pass(pass);
   }
+  const std::uint64_t fallback_effort = request.effort_limit - std::min(effort_, request.effort_limit);
   if (pass.has_reached_effort_limit) {
-    // The path of least delay, or of fewest hops, meets its bounds if any path does. Each segment needs at
-    // most one label for each node and hop count, so a single one needs no limit.
-    pass.effort_limit =
-        request.waypoints.size() > 1 ? request.effort_limit : std::numeric_limits<std::uint64_t>::max();
+    // The delay, or the hop count, replaces the metric. That leaves one label for each node, hop count and
+    // sum of penalties.
+    pass.effort_limit = effort_ + fallback_effort / 2;
     pass.objective = pass.max_delay_us ? SearchObjective::kDelay : SearchObjective::kHopCount;
     pass.compares_hops = true;
     pass.compares_metric = false;
+    result = run_pass(pass);
+  }
+  if (pass.has_reached_effort_limit) {
+    // The path of least delay, or of fewest hops, meets its bounds if any path does. Without penalties, a
+    // single segment needs no limit.
+    pass.effort_limit =
+        request.waypoints.size() > 1 ? effort_ + fallback_effort : std::numeric_limits<std::uint64_t>::max();
+    pass.counts_penalties = false;
     result = run_pass(pass);
   }
   if (pass.has_reached_effort_limit) {
@@ -195,11 +204,12 @@ void LabelSearch::begin_pass(Pass& pass) {
     const bool is_discouraged =
         risks != nullptr && risks->covers_edge(graph_, label.edge, pass.request.query.destination);
     std::uint64_t penalty = compute_penalty(verdict, is_discouraged);
-    if (const PathQuery& query = pass.request.query; query.spread_seed) {
+    if (const PathQuery& query = pass.request.query;
+        query.spread_seed && pass.objective == SearchObjective::kCost) {
       penalty += spread_costs_.compute_cost(
           label.edge, pass.filter.get_available_mbps(label.edge) - query.bandwidth_mbps);
     }
-    penalty = pass.objective == SearchObjective::kCost ? penalty : 0;
+    penalty = pass.counts_penalties ? penalty : 0;
     label.cost += penalty;
     if (penalty == 0 || !is_dominated(pass, label)) {
       add_label(pass, label);

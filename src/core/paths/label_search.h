@@ -92,6 +92,7 @@ class LabelSearch {
     std::uint64_t effort_limit = 0;
     bool compares_hops = false;
     bool compares_metric = false;
+    bool counts_penalties = true;  // For preemption, drains and congestion.
     SearchObjective objective = SearchObjective::kCost;
     bool has_reached_hop_limit = false;
     bool has_reached_effort_limit = false;

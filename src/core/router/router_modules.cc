@@ -43,8 +43,9 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       congestion(context, ledger),
       forwarding(context, settings, stored_state, boot_id, ledger, signaling, head_end.get_table()),
       disk_fallback_time(now.monotonic + kDiskFallbackDelay) {
-  ted.get_ledger_queries().set_adjacency_source(
-      [this](LinkId link) { return link_state.is_adjacency_up(link); });
+  ted.get_ledger_queries().set_adjacency_sources(
+      std::bind_front(&LinkState::is_adjacency_up, &link_state),
+      std::bind_front(&LinkState::is_adjacency_coming_up, &link_state));
   ted.get_finder().set_reachability_source(std::bind_front(&LinkState::is_reachable, &link_state));
   ted.get_topology_poll().set_record_source(std::bind_front(&LinkState::get_topology_body, &link_state));
   restoration.set_silence_source([this](LinkId link) {

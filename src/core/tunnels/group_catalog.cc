@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/model/link_state_timing.h"
+
 namespace pomona {
 namespace {
 
@@ -20,6 +22,13 @@ void GroupCatalog::handle_graph_changes(const GraphChanges& changes) {
 }
 
 void GroupCatalog::run_due_work() {
+  // At once, since any later record makes the result differ from the database.
+  if (TopologyPoll& poll = ted_.get_topology_poll(); has_unchecked_result()) {
+    awaited_result_count_ = UINT64_MAX;
+    if (poll.are_records_confirmed(poll.get_result_request_time())) {
+      confirmed_time_ = poll.get_result_request_time();
+    }
+  }
   if (context_.now.monotonic < copy_time_) {
     return;
   }
@@ -59,6 +68,17 @@ std::optional<CommandError> GroupCatalog::find_exclusion_error(const Constraints
     }
   }
   return std::nullopt;
+}
+
+// A poll through a router of release 0.3.0 compares no records, so the usual lag of the TED must pass too.
+bool GroupCatalog::must_await_records(const CommandError& error, TimePoint arrival_time) {
+  if (error.code == ErrorCode::kInvalidRequest && confirmed_time_ < arrival_time) {
+    TopologyPoll& poll = ted_.get_topology_poll();
+    awaited_result_count_ = std::min(awaited_result_count_, poll.get_result_count() + 1);
+    poll.request_poll(arrival_time);
+    return true;
+  }
+  return context_.now.monotonic < arrival_time + get_max_ted_lag(settings_.timers);
 }
 
 bool GroupCatalog::has_admin_group(GroupId group) const {

@@ -71,7 +71,7 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& t
       table_(context, settings, ted),
       diameter_(ted.get_graph(), table_.get_own_id(), context),
       part_(context, settings, ted, table_, diameter_),
-      groups_(context, ted),
+      groups_(context, settings, ted),
       queue_(part_),
       link_claims_(part_, signaling.get_hops()),
       hold_down_(part_, link_claims_),

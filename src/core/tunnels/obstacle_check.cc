@@ -11,11 +11,26 @@ namespace {
 // A larger side is polled. If that fails, it is asked only once the obstacles are confirmed, since their
 // replies often reveal a path.
 constexpr std::size_t kMaxEarlySideQueries = 32;
+// The longest damping, and a handshake. A link that is still coming up this long after a request's arrival
+// has failed meanwhile, which justifies the refusal.
+constexpr Duration kMaxComingUpTime = kMaxConvergenceStep + std::chrono::milliseconds(500);
 
 bool has_unknown_drains(const TeDatabase& ted, EdgeIndex edge, TimePoint since) {
   const LedgerReport* report =
       edge == kPolledEdges ? nullptr : ted.get_ledger_queries().find_report(edge, since);
   return report != nullptr && report->topology_digest == kUnknownDrainsDigest;
+}
+
+bool is_topology_confirmed(const LedgerQueries& queries, const Setup& setup, EdgeIndex edge,
+                           TimePoint since) {
+  const LedgerReport* report = queries.find_report(edge, since);
+  if (report == nullptr) {
+    return false;
+  }
+  const std::uint64_t offset = report->topology_digest - queries.compute_topology_digest(edge);
+  return offset == 0 ||
+         (offset == kComingUpDigestOffset &&
+          report->query_time >= std::min(setup.arrival_time, setup.started) + kMaxComingUpTime);
 }
 
 bool needs_poll(TopologyPoll& poll, std::size_t router_count) {
@@ -37,7 +52,12 @@ std::vector<EdgeIndex> find_obstacles(TeDatabase& ted, const PathQuery& query, b
           needs_down_links || !query.diverse_links.empty()
               ? nullptr
               : ted.get_finder().find_blocking_cut(ted.get_bandwidth(), query)) {
-    return *cut;
+    // The cut may be older than a partition, and no query gets to an owner beyond that.
+    std::vector<EdgeIndex> edges;
+    std::ranges::copy_if(*cut, std::back_inserter(edges), [&](EdgeIndex edge) {
+      return ted.get_finder().is_reachable(ted.get_graph().get_edge(edge).from);
+    });
+    return edges;
   }
   ted.get_finder().record_other_search(2 * ted.get_graph().get_nodes().size());
   return list_obstacles(ted.get_bandwidth(), query);
@@ -45,8 +65,10 @@ std::vector<EdgeIndex> find_obstacles(TeDatabase& ted, const PathQuery& query, b
 
 // With `accepts_unknown_drains`, a router that may be drained confirms its links like any other.
 std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
-                                       LedgerQueryReason query_reason, TimePoint since, TimePoint start_time,
+                                       LedgerQueryReason query_reason, const Setup& setup,
                                        bool accepts_unknown_drains) {
+  const TimePoint since = setup.round.confirmation_start;
+  const TimePoint start_time = setup.started;
   const BandwidthView& view = ted.get_bandwidth();
   const Graph& graph = ted.get_graph();
   const LedgerQueries& queries = ted.get_ledger_queries();
@@ -55,9 +77,8 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
   const Priority priority = query.level == AdmissionLevel::kPreempt ? query.priority : kLowestPriority;
 
   const auto has_confirmed_topology = [&](EdgeIndex edge, TimePoint time) {
-    const LedgerReport* report = queries.find_report(edge, time);
-    return report != nullptr && (report->topology_digest == queries.compute_topology_digest(edge) ||
-                                 (accepts_unknown_drains && report->topology_digest == kUnknownDrainsDigest));
+    return is_topology_confirmed(queries, setup, edge, time) ||
+           (accepts_unknown_drains && has_unknown_drains(ted, edge, time));
   };
   const auto has_confirmed_shortage = [&](EdgeIndex edge) {
     const LedgerReport* report = queries.find_report(edge, since);
@@ -87,8 +108,10 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
   std::vector<EdgeIndex> edges;
   std::vector<EdgeIndex> obstacles =
       find_obstacles(ted, query, /*needs_down_links=*/is_refusal && !is_polled);
-  // A poll confirms all links that are down.
-  std::erase_if(obstacles, [&](EdgeIndex edge) { return is_polled && !graph.get_edge(edge).is_usable; });
+  // A poll confirms all links that are down, except for those that damping may hold down.
+  std::erase_if(obstacles, [&](EdgeIndex edge) {
+    return is_polled && !graph.get_edge(edge).is_usable && !graph.get_edge(edge).is_unstable;
+  });
   for (const EdgeIndex edge : obstacles) {
     const std::optional<ReasonCode> rejection = filter.assess_edge(edge).rejection;
     if ((rejection == ReasonCode::kInsufficientBandwidth && !has_confirmed_shortage(edge)) ||
@@ -102,6 +125,12 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
     if (const EdgeIndex reverse = graph.get_edge(edge).reverse;
         is_refusal && depends_on_far_end && !has_confirmed_topology(reverse, since)) {
       edges.push_back(reverse);
+    } else if (!is_refusal && rejection == ReasonCode::kDrained && setup.kind == SetupKind::kRequest) {
+      // A router without a copy of its log advertises a drain that it may not have.
+      std::ranges::copy_if(std::array{edge, reverse}, std::back_inserter(edges), [&](EdgeIndex direction) {
+        return queries.find_report(direction, since) == nullptr ||
+               (!accepts_unknown_drains && has_unknown_drains(ted, direction, since));
+      });
     }
   }
   append_side_edges(ted.get_topology_poll(), side_edges, edges);
@@ -117,16 +146,25 @@ std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQue
   if (TopologyPoll& poll = ted.get_topology_poll(); query_reason == LedgerQueryReason::kRefusal &&
                                                     !ted.get_finder().is_reachable(query.destination) &&
                                                     needs_poll(poll, poll.get_router_count())) {
-    return poll.is_partition_confirmed(setup.started) ? std::vector<EdgeIndex>() : std::vector{kPolledEdges};
+    std::vector<EdgeIndex> edges = poll.list_unstable_down_edges();
+    std::erase_if(edges, [&](EdgeIndex edge) {
+      return ted.get_finder().is_reachable(ted.get_graph().get_edge(edge).to) ||
+             is_topology_confirmed(ted.get_ledger_queries(), setup, edge, since) ||
+             has_unknown_drains(ted, edge, since);
+    });
+    if (!poll.is_partition_confirmed(setup.started)) {
+      edges.push_back(kPolledEdges);
+    }
+    return edges;
   }
-  std::vector<EdgeIndex> edges = check_obstacles(ted, query, query_reason, since, setup.started, false);
+  std::vector<EdgeIndex> edges = check_obstacles(ted, query, query_reason, setup, false);
   const auto may_be_drained = [&](EdgeIndex edge) { return has_unknown_drains(ted, edge, since); };
   // Unknown drains do not matter to a query that has no path even without drains.
   PathQuery undrained = query;
   undrained.allows_drained = true;
   if (std::ranges::any_of(edges, may_be_drained) &&
       !ted.get_finder().find_path(ted.get_bandwidth(), undrained)) {
-    return check_obstacles(ted, undrained, query_reason, since, setup.started, true);
+    return check_obstacles(ted, undrained, query_reason, setup, true);
   }
   return edges;
 }
@@ -167,6 +205,15 @@ bool is_awaiting_reports(TeDatabase& ted, const Setup& setup) {
                       ? ted.get_topology_poll().is_awaiting_result(setup.started, state->query_time)
                       : ted.get_ledger_queries().is_awaiting_report(edge, state->query_time);
          });
+}
+
+bool needs_every_report(const TeDatabase& ted, const Setup& setup, LedgerQueryReason query_reason) {
+  const auto may_be_drained = [&](EdgeIndex edge) {
+    return has_unknown_drains(ted, edge, setup.round.confirmation_start);
+  };
+  return setup.get_policy().failure_action == FailureAction::kRefuse &&
+         (query_reason == LedgerQueryReason::kRefusal ||
+          std::ranges::any_of(setup.unconfirmed_edges, may_be_drained));
 }
 
 CommandError make_confirmation_error(const TeDatabase& ted, std::span<const EdgeIndex> edges,

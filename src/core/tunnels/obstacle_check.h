@@ -33,11 +33,9 @@ std::vector<EdgeIndex> list_unconfirmed_free_bandwidth(TeDatabase& ted, std::spa
 bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex> edges, TimePoint now);
 // Whether `setup` is in the state AwaitingLedgerReports, and a report has neither arrived nor is overdue.
 bool is_awaiting_reports(TeDatabase& ted, const Setup& setup);
-// Whether `setup` waits for its reports beyond kConfirmationTimeout.
-inline bool needs_every_report(const Setup& setup, LedgerQueryReason query_reason) {
-  return query_reason == LedgerQueryReason::kRefusal &&
-         setup.get_policy().failure_action == FailureAction::kRefuse;
-}
+// Whether `setup` waits for its reports beyond kConfirmationTimeout: a request does before its refusal, and
+// while a router whose drains are unknown may have a free path for it.
+bool needs_every_report(const TeDatabase& ted, const Setup& setup, LedgerQueryReason query_reason);
 
 // The answer to a request whose refusal the owners of `edges` have not confirmed in time.
 CommandError make_confirmation_error(const TeDatabase& ted, std::span<const EdgeIndex> edges,

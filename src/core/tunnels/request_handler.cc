@@ -97,10 +97,10 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
   if (auto error = find_revision_error(operation.write, saved)) {
     return tl::unexpected(std::move(*error));
   }
-  if (const TimePoint time = operation.waiting_since + get_max_ted_lag(settings_.timers);
-      get_now() < time && must_await_group(operation.write, saved)) {
+  if (must_await_group(operation, saved)) {
     operation.phase = Phase::kAwaitingGroup;
-    group_waiters_.emplace(operation.number, time);
+    operation.group_check_time = get_now() + kGroupRecheckInterval;
+    group_waiters_.emplace(operation.group_check_time, operation.number);
     return std::nullopt;
   }
   if (auto* put = std::get_if<PutTunnel>(&operation.write)) {
@@ -125,18 +125,20 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
 }
 
 // A write also waits behind its unsaved partner, so the two keep their order.
-bool RequestHandler::must_await_group(const TunnelWrite& write, const Tunnel* saved) {
+bool RequestHandler::must_await_group(const Operation& operation, const Tunnel* saved) {
   const auto must_wait = [&](const TunnelSpec& spec) {
     const auto queue = table_.find_partner_error(spec, saved)
                            ? queues_.find(table_.make_id(spec.constraints.diverse_from))
                            : queues_.end();
-    return groups_.find_exclusion_error(spec.constraints, saved) ||
-           (queue != queues_.end() && queue->second.front().phase == Phase::kAwaitingGroup);
+    const std::optional<CommandError> error = groups_.find_exclusion_error(spec.constraints, saved);
+    return (error && groups_.must_await_records(*error, operation.waiting_since)) ||
+           (queue != queues_.end() && queue->second.front().phase == Phase::kAwaitingGroup &&
+            queue->second.front().number < operation.number);
   };
-  if (const auto* patch = std::get_if<PatchTunnel>(&write)) {
+  if (const auto* patch = std::get_if<PatchTunnel>(&operation.write)) {
     return must_wait(apply_patch(saved->saved->spec, patch->patch));
   }
-  const auto* put = std::get_if<PutTunnel>(&write);
+  const auto* put = std::get_if<PutTunnel>(&operation.write);
   return put != nullptr && !put->restore && must_wait(put->spec);
 }
 
@@ -494,7 +496,7 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
       finish_operation(id, make_timeout("requests that may reach max_tunnels have not finished"));
       break;
     case Phase::kAwaitingGroup:
-      finish_operation(id, make_timeout("no record has a group that it excludes"));
+      finish_operation(id, make_timeout(kUnconfirmedGroupMessage));
       break;
     case Phase::kSignaling:
     case Phase::kAwaitingPartner:
@@ -518,7 +520,7 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
 void RequestHandler::send_reply(Operation& operation, Reply reply) {
   timeouts_.erase(operation.number);
   victim_waiters_.erase(operation.number);
-  group_waiters_.erase(operation.number);
+  group_waiters_.erase({operation.group_check_time, operation.number});
   for (const std::uint64_t number : std::exchange(operation.dependent_numbers, {})) {
     partner_results_.push_back(
         {number, reply ? std::nullopt : std::optional(reply.error()), operation.root_failure});
@@ -549,7 +551,7 @@ void RequestHandler::finish_writes() {
     } else if (has_due_quota_waiter()) {
       restart_operation(quota_waiters_.extract(quota_waiters_.begin()).value());
     } else if (get_group_deadline() <= get_now()) {
-      restart_operation(group_waiters_.extract(group_waiters_.begin()).key());
+      restart_operation(group_waiters_.extract(group_waiters_.begin()).value().second);
     } else if (!victim_waiters_.empty() && get_victim_deadline(*victim_waiters_.begin()) <= get_now()) {
       save_signaled_request(timeouts_.at(victim_waiters_.extract(victim_waiters_.begin()).value()).tunnel,
                             {});

@@ -61,7 +61,8 @@ class RequestHandler : HeadEndPart {
     std::shared_ptr<const Demand> demand;  // Null for a deletion.
     std::optional<RestoreOptions> restore;
     bool is_from_backup = false;
-    TimePoint waiting_since = kNever;  // Its first setup counts the wait for a path from its arrival.
+    TimePoint waiting_since = kNever;     // Its first setup counts the wait for a path from its arrival.
+    TimePoint group_check_time = kNever;  // Its key in group_waiters_.
     bool needs_lsp = false;
     std::vector<std::uint64_t> dependent_numbers;  // Of the operations that wait for the tunnel that it adds.
     std::string root_failure;  // The failed write at the start of the chain of partners that it waited for.
@@ -89,9 +90,9 @@ class RequestHandler : HeadEndPart {
 
   void start_queued_operations(TunnelId id);
   void restart_operation(std::uint64_t number);
-  [[nodiscard]] bool must_await_group(const TunnelWrite& write, const Tunnel* saved);
+  [[nodiscard]] bool must_await_group(const Operation& operation, const Tunnel* saved);
   [[nodiscard]] TimePoint get_group_deadline() const {
-    return group_waiters_.empty() ? kNever : group_waiters_.begin()->second;
+    return group_waiters_.empty() ? kNever : group_waiters_.begin()->first;
   }
   // These return the reply if the operation ends at once.
   std::optional<Reply> start_operation(Operation& operation);
@@ -138,8 +139,7 @@ class RequestHandler : HeadEndPart {
   std::size_t creation_count_ = 0;          // Of the tunnels in the table that are not saved yet.
   std::set<std::uint64_t> quota_waiters_;   // The numbers of the operations in phase kAwaitingTunnelQuota.
   std::set<std::uint64_t> victim_waiters_;  // The same for kAwaitingVictims.
-  std::map<std::uint64_t, TimePoint>
-      group_waiters_;  // The same for kAwaitingGroup, with the end of the wait.
+  std::set<std::pair<TimePoint, std::uint64_t>> group_waiters_;  // The same for kAwaitingGroup, by time.
   std::uint64_t last_operation_number_ = 0;
 };
 

@@ -409,7 +409,7 @@ bool SetupEngine::await_ledger_reports(Setup& setup, LedgerQueryReason query_rea
       round.confirmation_start <= setup.displacement_time) {
     round.confirmation_start = kNever;
   }
-  if (!begin_confirmation(setup) && !needs_every_report(setup, query_reason)) {
+  if (!begin_confirmation(setup) && !needs_every_report(ted_, setup, query_reason)) {
     return false;
   }
   if (request_reports(setup, selector_.list_unconfirmed_edges(setup, query_reason))) {

@@ -68,7 +68,7 @@ bool TunnelPreviewer::await_confirmation(Setup& setup, const Selection& selectio
   const auto* path = std::get_if<SelectedPath>(&selection);
   const bool is_refusal = std::holds_alternative<NoPath>(selection);
   const auto query_reason = is_refusal ? LedgerQueryReason::kRefusal : LedgerQueryReason::kOutage;
-  const bool must_be_confirmed = needs_every_report(setup, query_reason);
+  const bool must_be_confirmed = needs_every_report(ted_, setup, query_reason);
   if (!is_refusal && (path == nullptr || path->admission != ReserveMode::kPreempt)) {
     return false;
   }
@@ -115,10 +115,14 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
                     duration_cast<std::chrono::milliseconds>(settings_.timers.request_timeout)));
   }
   if (auto error = groups_.find_exclusion_error(setup.demand->spec.constraints, saved)) {
-    // The record that has a new group may still be on its way.
-    setup.search_from = std::min(setup.started + get_max_ted_lag(settings_.timers), setup.deadline);
-    return get_now() < setup.search_from ? std::nullopt
-                                         : std::optional<Reply>(tl::unexpected(std::move(*error)));
+    if (!groups_.must_await_records(*error, setup.started)) {
+      return tl::unexpected(std::move(*error));
+    }
+    setup.search_from = get_now() + kGroupRecheckInterval;
+    return setup.search_from < setup.deadline
+               ? std::nullopt
+               : std::optional<Reply>(make_error(
+                     ErrorCode::kTimeout, fmt::format("preview timed out: {}", kUnconfirmedGroupMessage)));
   }
   if (is_awaiting_reports(ted_, setup)) {
     setup.search_from = get_now() + kReportCheckInterval;

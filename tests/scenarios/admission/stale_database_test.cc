@@ -350,6 +350,48 @@ TEST_F(LateRecords, OfANewGroupMakeNoRequestInvalid) {
   ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
 }
 
+// The record of b crosses 11 links of 180 ms, and the poll twice as many.
+TEST_F(LateRecords, OfADistantNewGroupMakeNoRequestInvalid) {
+  const std::string chain = "acdefghijklb";
+  std::vector<ScenarioLink> links{{"by"}, {"ax"}, {"aw"}, {"av"}};
+  for (std::size_t index = 0; index + 1 < chain.size(); ++index) {
+    links.push_back({.name = chain.substr(index, 2), .delay = 180ms});
+  }
+  start_network(links);
+  wait_for_convergence();
+  const TunnelSpec spec{.tail_end = "x", .bandwidth_mbps = 1, .constraints = {.exclude_srlgs = {"new"}}};
+  ASSERT_EQ(get_outcome(reconfigure_link("by", [](LinkSettings& link) { link.srlgs = {"new"}; })), "ok");
+
+  const PendingReply preview = submit_command("a", PreviewTunnel{"previewed", spec});
+  const PendingReply request = submit_put("a/t", spec);
+  const PendingReply backup =
+      submit_put("a/backup", {.tail_end = "w", .bandwidth_mbps = 1, .constraints = {.diverse_from = "t"}});
+
+  for (const PendingReply& reply : {preview, request, backup}) {
+    EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  }
+  ASSERT_EQ(get_outcome(reconfigure_link("by", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+using UnknownGroup = TimeoutOfARefusal;
+
+TEST_F(UnknownGroup, IsInvalidOnlyOnceEveryRouterHasConfirmedItsRecord) {
+  allow_violations("no fault explains the error timeout of a write of a/t");  // The dropped datagrams do.
+  start_network({{"ab"}, {"bc"}});
+  const TunnelSpec spec{.tail_end = "b", .bandwidth_mbps = 1, .constraints = {.exclude_srlgs = {"typo"}}};
+  const auto get_outcomes = [&] {
+    const PendingReply preview = submit_command("a", PreviewTunnel{"previewed", spec});
+    const PendingReply request = submit_put("a/t", spec);
+    return std::vector{get_outcome(wait_for_reply(preview)), get_outcome(wait_for_reply(request))};
+  };
+  EXPECT_THAT(get_outcomes(), testing::Each("invalid_request"));
+
+  drop_datagrams_of("c");
+
+  EXPECT_THAT(get_outcomes(), testing::Each("timeout"));
+  drop_datagrams_of("");
+}
+
 // The flooding tree lacks one link of the ring, whose ends get each other's records after 1.6 s.
 TEST_F(LateRecords, OfFreedBandwidthRefuseNothing) {
   const std::string ring = "abcdefghija";
@@ -411,6 +453,86 @@ TEST_F(LateRecords, TransitRouterWithoutItsLogIsNotReportedAsDrained) {
     apply_action(StartRouterAction{replica.name});
   }
 }
+
+TEST_F(LateRecords, TransitRouterWithoutItsLogCausesNoPreemption) {
+  start_network(
+      {{"at"}, {"tz"}, {"az"}, {"zb"}, {"zc"}, {"zd"}, {"ze"}, {"zf"}, {"zg"}, {"zh"}, {"zi"}, {"zj"}});
+  add_tunnel("a/low", {.tail_end = "z", .bandwidth_mbps = 1000});
+  const std::vector<ReplicaView> replicas = get_status("t").replicas;
+  for (const ReplicaView& replica : replicas) {
+    apply_action(KillRouterAction{replica.name});
+  }
+  restart_router("t", DiskChoice::kEmpty);
+  run_for(10s);
+  ASSERT_TRUE(get_tunnel("a/low").is_up);
+  const TunnelSpec spec{.tail_end = "z", .bandwidth_mbps = 600, .priority = 0};
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"high", spec})), "not_ready");
+  EXPECT_EQ(get_outcome(put_tunnel("a/high", spec)), "not_ready");
+
+  const PendingReply reply = submit_put("a/high", spec);
+  for (const ReplicaView& replica : replicas) {
+    apply_action(StartRouterAction{replica.name});
+  }
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  EXPECT_EQ(get_down_count("a/low"), 0);
+}
+
+// Damping holds "cz" down for 3 s. The parameter is the number of leaves: queries confirm a refusal among few
+// routers, and a poll among many.
+class DampedLink : public Scenario, public testing::WithParamInterface<int> {
+ protected:
+  void start_with_flaps(std::vector<ScenarioLink> links = {}) {
+    links.insert(links.end(), {{"ab"}, {"bc"}, {"cz"}});
+    for (int index = 0; index < GetParam(); ++index) {
+      links.push_back({"a_west" + std::to_string(index)});
+      links.push_back({"z_east" + std::to_string(index)});
+    }
+    start_network(links);
+    for (int index = 0; index < 4; ++index) {
+      cut_link("cz");
+      run_for(10ms);
+      repair_link("cz");
+      run_for(3500ms);
+    }
+    cut_link("cz");
+    run_for(10ms);
+  }
+
+  const TunnelSpec spec{.tail_end = "z", .bandwidth_mbps = 500};
+};
+
+TEST_P(DampedLink, RefusesNoRequestForATailEndBehindIt) {
+  start_with_flaps();
+  repair_link("cz");
+
+  const PendingReply request = submit_put("a/t", spec);
+  run_for(1s);
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"previewed", spec})), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(request)), "ok");
+}
+
+TEST_P(DampedLink, RefusesNoRequestThatNeedsItsBandwidth) {
+  start_with_flaps({{"cz2"}});
+  add_tunnel("c/filler", {.tail_end = "z", .bandwidth_mbps = 1000});
+  repair_link("cz");
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+}
+
+TEST_P(DampedLink, DelaysNoRefusalWhileItIsCut) {
+  start_with_flaps();
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "refused: unreachable");
+
+  repair_link("cz");
+  cut_link("cz", CutMode::kOneWay);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "refused: unreachable");
+  repair_link("cz");
+}
+
+INSTANTIATE_TEST_SUITE_P(LeafCounts, DampedLink, testing::Values(3, 40));
 
 using LongLinks = Scenario;
 

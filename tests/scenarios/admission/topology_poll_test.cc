@@ -103,6 +103,24 @@ TEST_F(TopologyPolls, QueriesReplacePollsThatKeepFailing) {
   EXPECT_GT(lost_count, 0);
 }
 
+// The head-end has recorded the cut of "ab" and "xy". The last records of x and y show "xy" as up and full.
+TEST_F(TopologyPolls, RefusalAwaitsNoOwnerThatWasLostAfterItsCutWasRecorded) {
+  std::vector<ScenarioLink> links{{"ax"}, {"xy"}, {"yc"}};
+  for (int index = kLeafCount; index < 3 * kLeafCount; ++index) {
+    links.push_back({"a_" + get_leaf("a", index)});
+  }
+  start_hubs(links);
+  add_tunnel("a/full", {.tail_end = "b", .bandwidth_mbps = 1000});
+  add_tunnel("x/full", {.tail_end = "y", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+  ASSERT_EQ(get_outcome(put_tunnel("a/t", spec)), "refused: insufficient_bandwidth");
+  cut_link("ax");
+  cut_link("yc");
+  wait_for_convergence();
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "refused: insufficient_bandwidth");
+}
+
 // The damping keeps each flapping link out of the records, and at any time one of them is up.
 TEST_F(TopologyPolls, ConfirmThatATailEndIsUnreachableWhileOtherLinksFlap) {
   constexpr int kFlappingLinkCount = 16;

@@ -214,6 +214,39 @@ TEST(PathFinderTest, MeetsADelayBoundAmongExponentiallyManyTradeOffs) {
   EXPECT_LT(network.finder.get_expansion_count(), 10'000U);
 }
 
+// In each stage, the link without delay needs a preemption, is drained or is congested.
+TEST(PathFinderTest, AvoidsPenaltiesBeyondTheEffortLimit) {
+  constexpr NodeIndex kTradeOffCount = 22;
+  constexpr NodeIndex kLastNode = kTradeOffCount + 3;
+  std::vector<TestLink> links;
+  for (NodeIndex node = kTradeOffCount; node < kLastNode; ++node) {
+    links.push_back({.a = node + 1, .b = node, .is_drained = node == kTradeOffCount});
+    links.push_back({.a = node + 1, .b = node, .delay_us = 10});
+  }
+  for (NodeIndex node = 0; node < kTradeOffCount; ++node) {
+    links.push_back({.a = node, .b = node + 1, .metric = 1, .delay_us = 1U << node});
+    links.push_back({.a = node, .b = node + 1, .metric = 1 + (1U << node)});
+  }
+  TestNetwork network(kLastNode + 1, links);
+  network.set_free(2, /*free_mbps=*/0);
+  network.set_free(4, /*free_mbps=*/100, /*load_mbps=*/100);
+  const ResolvedConstraints constraints{.max_delay = Duration(1'000'000)};
+
+  const auto path = network.finder.find_path(network.view, {.source = kLastNode,
+                                                            .destination = 0,
+                                                            .bandwidth_mbps = 10,
+                                                            .priority = 0,
+                                                            .level = AdmissionLevel::kPreempt,
+                                                            .constraints = &constraints,
+                                                            .allows_drained = true});
+
+  ASSERT_TRUE(path);
+  EXPECT_EQ(path->delay, Duration(30)) << "the search must reach its limit, and then minimize the delay";
+  EXPECT_FALSE(path->needs_preemption);
+  EXPECT_FALSE(path->is_drained);
+  EXPECT_FALSE(path->is_congested);
+}
+
 // Each stage is one slow link, or two fast ones.
 TEST(PathFinderTest, MeetsBothBoundsBeyondTheEffortLimit) {
   constexpr NodeIndex kStageCount = 120;

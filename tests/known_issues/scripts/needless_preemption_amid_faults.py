@@ -1,8 +1,0 @@
-"""A setup preempts although a path had room throughout (simulator).
-
-Expected: the seed breaks no promise. CONTROL=1 explores the next seed, which lacks the trigger.
-"""
-from exploration_support import explore_seed
-from map_support import exit_with_verdict
-
-exit_with_verdict(lambda: explore_seed(58323146, "although a path had room throughout"))
