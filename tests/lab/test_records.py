@@ -132,7 +132,7 @@ def test_a_pause_is_stored_only_once_its_losses_are_listed(lab):
     time.sleep(6)
     until_us = read_time_us()
     lab.run("lab", "resume", "r0")
-    heartbeat = lab.directory / lab.get_router("r0")["data_dir"] / "outages.heartbeat"
+    heartbeat = get_data_directory(lab, "r0") / "outages.heartbeat"
     wait_until(lambda: heartbeat.stat().st_mtime * 1e6 > since_us + 3_000_000)
     assert heartbeat.stat().st_mtime * 1e6 > until_us + 390_000
     restart_router(lab, "r0")
@@ -153,20 +153,66 @@ def test_a_query_makes_no_write_just_after_a_cut_and_lists_the_outage_without_an
     cut_time_us = read_time_us()
     lab.run("lab", "cut", "a_b")
     assert [row["end_unix_us"] for row in list_outages(lab)] == [None]
-    write_time_us = (lab.directory / lab.get_router("a")["data_dir"] / "outages.db-wal").stat().st_mtime * 1e6
+    write_time_us = (get_data_directory(lab, "a") / "outages.db-wal").stat().st_mtime * 1e6
     assert write_time_us > cut_time_us + 390_000
     assert "ongoing" in lab.run("outages").stdout
 
 
+def get_data_directory(lab, router):
+    return lab.directory / lab.get_router(router)["data_dir"]
+
+
+def read_copied_time_us(lab):
+    """Return the time up to which all three replicas have the records of r0."""
+    times_us = []
+    for router in ("r1", "r2", "r3"):
+        uri = f"file:{get_data_directory(lab, router) / 'outage-copy-r0.db'}?mode=rw"
+        try:
+            with contextlib.closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as file:
+                times_us += file.execute("SELECT recorded_until FROM progress").fetchone()
+        except sqlite3.OperationalError:
+            return 0
+    return min(times_us)
+
+
+def record_copied_outage(lab):
+    """Return the settled outage of a cut, once the replicas have it."""
+    _, repair_time_us = cut_duct(lab)
+    wait_until(lambda: list_outages(lab, "r0/video") and read_copied_time_us(lab) > repair_time_us + 2_000_000)
+    return list_outages(lab, "r0/video")
+
+
+def test_a_deleted_outage_file_returns_from_the_replicas(lab):
+    outages = record_copied_outage(lab)
+    (get_data_directory(lab, "r0") / "outages.db").unlink()
+    wait_until(lambda: lab.call_api("r0", "GET", "/v1/outages")[0] == 200)
+    assert list_outages(lab, "r0/video") == outages
+
+
+def test_erasing_a_log_erases_the_copies_of_its_outages(lab):
+    wait_until(lambda: read_copied_time_us(lab))
+    lab.run("lab", "kill", "r0")
+    wait_until(lambda: lab.call_api("r1", "POST", "/v1/logs/r0/erase", {"accept_data_loss": True})[0] < 300)
+    wait_until(lambda: not (get_data_directory(lab, "r1") / "outage-copy-r0.db").exists())
+
+
+@pytest.mark.sanitized
 @pytest.mark.parametrize("disk", ["empty", "snapshot"])
-def test_a_lost_disk_makes_the_past_unknown_and_keeps_the_changes(lab, disk):
+def test_a_lost_disk_gets_its_records_back_and_only_its_last_time_is_unknown(lab, disk):
     lab.run("lab", "snapshot", "r0")
-    since_us = read_time_us()
+    outages = record_copied_outage(lab)
     lab.run("tunnel", "resize", "r0/video", "2G")
-    crash_time_us = read_time_us()
-    restart_router(lab, "r0", "--disk", disk)
+    lab.run("lab", "kill", "r0")
+    since_us = read_time_us()
+    lab.run("lab", "start", "r0", "--disk", disk)
+    lab.wait_until_ready("r0")
+    wait_until(lambda: lab.call_api("r0", "GET", "/v1/outages")[0] == 200)
+    assert list_outages(lab, "r0/video")[:1] == outages
+    [video] = lab.run_json("availability", "r0/video", "--since", "1h", "--until",
+                           outages[0]["end_unix_us"])["tunnels"]
+    assert (video["downtime_us"], video["unknown_us"]) == (outages[0]["duration_us"], 0)
     [video] = read_availability(lab, since_us, "r0/video")
-    assert video["unknown_us"] >= crash_time_us - since_us and video["availability_percent"] < 100
+    assert video["unknown_us"] > 0 and video["availability_percent"] < 100
     assert "r0 has no record" in lab.run("outages").stderr
     changes = lab.run_json("changes", "video")["changes"]
     assert [change["after"]["bandwidth_mbps"] for change in changes] == [1000, 2000]
@@ -263,7 +309,7 @@ def test_a_long_list_of_outages_needs_little_memory(lab):
     row_count = 150_000
     list_outages(lab)
     lab.run("lab", "kill", "r0")
-    path = lab.directory / lab.get_router("r0")["data_dir"] / "outages.db"
+    path = get_data_directory(lab, "r0") / "outages.db"
     with contextlib.closing(sqlite3.connect(path)) as file:
         first_us = read_time_us() - 10**12
         file.execute("UPDATE progress SET complete_since = ?", (first_us,))

@@ -1,6 +1,7 @@
 // The files in which a head-end keeps its outages. docs/records.md describes their format.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,20 @@ inline constexpr std::int64_t kOpenEnd = INT64_MAX;
 struct OutageWriteFailure {
   std::string message;
   UnixTime recorded_until;  // On the file's clock. The file is complete at least up to this time.
+};
+
+// Identifies a state of an outage file. Each session starts a higher epoch. It is empty without a file.
+struct OutagePosition {
+  std::int64_t epoch = 0;
+  std::int64_t transaction_count = 0;
+
+  auto operator<=>(const OutagePosition&) const = default;
+};
+
+struct OutageCommit {
+  OutagePosition base;
+  OutagePosition position;
+  std::optional<std::string> patchset;  // Leads from `base` to `position`, unless that would be too large.
 };
 
 constexpr std::int64_t to_unix_us(UnixTime time) {

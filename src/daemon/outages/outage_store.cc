@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 
 #include "core/model/evidence_limits.h"
+#include "daemon/outages/outage_transfer.h"
 
 namespace pomona {
 namespace {
@@ -27,7 +28,6 @@ constexpr const char* kOutageConnectionSettings = R"(
 
 constexpr const char* kOutageSchema = R"(
   PRAGMA auto_vacuum = FULL;
-  PRAGMA journal_mode = WAL;
   BEGIN;
   CREATE TABLE progress (transaction_count INTEGER, recorded_until INTEGER, complete_since INTEGER);
   INSERT INTO progress VALUES (0, 0, 0);
@@ -63,6 +63,32 @@ constexpr const char* kAddedOutageSchema = R"(
   COMMIT;
 )";
 
+// A patchset covers only tables with a primary key. A later migration must also increment transaction_count,
+// so that the replicas get the whole file.
+constexpr const char* kReplicatedOutageSchema = R"(
+  BEGIN;
+  ALTER TABLE progress RENAME TO old_progress;
+  CREATE TABLE progress (
+    transaction_count INTEGER PRIMARY KEY, recorded_until INTEGER, complete_since INTEGER, epoch INTEGER);
+  INSERT INTO progress SELECT *, recorded_until FROM old_progress;
+  DROP TABLE old_progress;
+  ALTER TABLE clock RENAME TO old_clock;
+  CREATE TABLE clock (
+    transaction_count INTEGER PRIMARY KEY, id INTEGER, wall_offset INTEGER, lead INTEGER,
+    reversible_lead INTEGER, gap_start INTEGER, gap_end INTEGER, is_gap_skipped INTEGER);
+  INSERT INTO clock SELECT * FROM old_clock;
+  DROP TABLE old_clock;
+  ALTER TABLE unknown_periods RENAME TO old_unknown_periods;
+  CREATE TABLE unknown_periods (
+    start INTEGER, end INTEGER, PRIMARY KEY (start, end) ON CONFLICT REPLACE) WITHOUT ROWID;
+  INSERT INTO unknown_periods SELECT * FROM old_unknown_periods;
+  DROP TABLE old_unknown_periods;
+  COMMIT;
+)";
+
+// The replicas get no heartbeats, so this much time before the loss of a disk can be unknown.
+constexpr Duration kProgressInterval = std::chrono::seconds(30);
+
 // Each expiry deletes at most one day, so a clock that is briefly years ahead does not erase the history.
 constexpr Duration kExpiryInterval = std::chrono::hours(1);
 constexpr Duration kMaxExpiredTime = std::chrono::days(1);
@@ -95,6 +121,16 @@ tl::expected<void, OutageWriteFailure> OutageStore::write_batch(const OutageBatc
 }
 
 void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limits) {
+  if (std::exchange(needs_replacement_, false)) {
+    close_files();
+    // The copy may lack the last transactions, so the time since its own last one is unknown.
+    std::filesystem::remove(data_directory_ / kHeartbeatFileName);
+    std::error_code missing_file;
+    const std::filesystem::path path = resolve_database_path(data_directory_ / kOutageFileName);
+    // A file from another history has records that the copy lacks.
+    std::filesystem::rename(path, path.string() + ".replaced", missing_file);
+    install_staging_file(path);
+  }
   if (!connection_) {
     open_files();
   }
@@ -116,11 +152,10 @@ void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limi
     finish_pass(from_unix_us(next.recorded_until_unix_us));
   }
   enforce_limits(batch.now, limits);
-  if (has_transaction_) {
-    run_sql("UPDATE progress SET transaction_count = ?, recorded_until = ?",
-            {++next.transaction_count, next.recorded_until_unix_us});
-    connection_->execute_script("COMMIT");
-    has_transaction_ = false;
+  if (transaction_ || batch.recorded_until >= next_progress_time_) {
+    // A change is ahead of its pass's `recorded_until`, so one more transaction follows soon.
+    next_progress_time_ = batch.now.monotonic + (transaction_ ? Duration{} : kProgressInterval);
+    commit_transaction(next);
   }
   heartbeat_ = next;
   if (batch.recorded_until) {
@@ -128,16 +163,30 @@ void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limi
   }
 }
 
+void OutageStore::commit_transaction(Heartbeat& next) {
+  run_sql("UPDATE progress SET transaction_count = ?, recorded_until = ?",
+          {++next.transaction_count, next.recorded_until_unix_us});
+  OutageCommit commit{position_,
+                      {query_integer("SELECT epoch FROM progress"), next.transaction_count},
+                      transaction_->make_patchset()};
+  transaction_.reset();
+  connection_->execute_script("COMMIT");
+  position_ = commit.position;
+  commit_ = std::move(commit);
+}
+
+void OutageStore::close_files() {
+  transaction_.reset();
+  statements_.clear();
+  connection_.reset();
+}
+
 void OutageStore::handle_failure(const std::exception& error, const OutageBatch& batch) {
   const std::filesystem::path path = data_directory_ / kOutageFileName;
   failure_ = {fmt::format("cannot write {}: {}", path.string(), error.what())};
   session_.reset();
-  statements_.clear();
-  connection_.reset();
-  has_transaction_ = false;
-  if (const auto* sqlite_error = dynamic_cast<const SqliteError*>(&error);
-      sqlite_error != nullptr && (sqlite_error->get_primary_code() == SQLITE_CORRUPT ||
-                                  sqlite_error->get_primary_code() == SQLITE_NOTADB)) {
+  close_files();
+  if (is_corruption(error)) {
     for (const char* suffix : {"-shm", "-wal", ""}) {
       std::error_code missing_file;
       std::filesystem::rename(path.string() + suffix, path.string() + ".corrupt" + suffix, missing_file);
@@ -173,10 +222,15 @@ void OutageStore::open_files() {
         fmt::format("its format version is {}, and this program supports {}; upgrade pomonad", version,
                     kOutageFormatVersion));
   }
+  connection_->execute_script("PRAGMA journal_mode = WAL");  // A replica's copy has another mode.
   connection_->execute_script(kAddedOutageSchema);
   if (query_integer("SELECT 1 FROM pragma_table_info('outages') WHERE name = 'routers'") == 0) {
     connection_->execute_script("ALTER TABLE outages ADD COLUMN routers BLOB");
   }
+  if (query_integer("SELECT 1 FROM pragma_table_info('progress') WHERE name = 'epoch'") == 0) {
+    connection_->execute_script(kReplicatedOutageSchema);
+  }
+  position_ = read_outage_position(*connection_);
   file_inodes_ = read_file_inodes();
 }
 
@@ -203,8 +257,9 @@ void OutageStore::check_files() {
 }
 
 void OutageStore::run_sql(const char* sql, std::initializer_list<SqliteStatement::Parameter> parameters) {
-  if (!std::exchange(has_transaction_, true)) {
+  if (!transaction_) {
     connection_->execute_script("BEGIN IMMEDIATE");
+    transaction_.emplace(*connection_);
   }
   auto statement = statements_.find(sql);
   if (statement == statements_.end()) {
@@ -453,7 +508,7 @@ void OutageStore::enforce_limits(Instant now, const OutageLimits& limits) {
   // A lowered limit takes effect in steps, so that no heartbeat is late.
   constexpr int kMaxStepCount = 16;
   for (int step = 0;
-       has_transaction_ && step < kMaxStepCount && std::cmp_greater(read_used_bytes(), limits.max_bytes);
+       transaction_ && step < kMaxStepCount && std::cmp_greater(read_used_bytes(), limits.max_bytes);
        ++step) {
     const std::int64_t end = query_integer(
         "SELECT max(end) FROM (SELECT end FROM outages WHERE end < ?1 UNION ALL SELECT end FROM tunnels "

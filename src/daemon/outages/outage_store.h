@@ -10,6 +10,7 @@
 #include "core/model/outage_batch.h"
 #include "daemon/outages/heartbeat_file.h"
 #include "daemon/outages/outage_file.h"
+#include "daemon/outages/outage_patch.h"
 #include "daemon/outages/record_clock.h"
 #include "daemon/storage/sqlite_connection.h"
 
@@ -39,6 +40,10 @@ class OutageStore {
   void write_presence(Instant now);
   // The next batch checks the whole file first.
   void schedule_integrity_check() { needs_integrity_check_ = true; }
+  // The next batch, which starts a session, first replaces the file by its staging file.
+  void schedule_replacement() { needs_replacement_ = true; }
+  // Returns the transaction of the last batch, if it had one.
+  std::optional<OutageCommit> take_commit() { return std::exchange(commit_, std::nullopt); }
   [[nodiscard]] std::uint64_t get_clock_id() const { return clock_id_; }
   [[nodiscard]] const OutageTotals& get_totals() const { return totals_; }
 
@@ -72,7 +77,9 @@ class OutageStore {
 
   void apply_batch(const OutageBatch& batch, const OutageLimits& limits);
   void handle_failure(const std::exception& error, const OutageBatch& batch);
+  void commit_transaction(Heartbeat& next);
   void open_files();
+  void close_files();
   [[nodiscard]] std::vector<std::uint64_t> read_file_inodes() const;
   void check_files();
   // Opens a transaction unless one is open. `sql` is a string literal.
@@ -130,9 +137,13 @@ class OutageStore {
   std::optional<std::int64_t> inherited_alive_until_unix_us_;
   std::vector<std::uint64_t> file_inodes_;  // Of the open files.
   bool needs_integrity_check_ = false;
+  bool needs_replacement_ = false;
   std::optional<SqliteConnection> connection_;
   std::map<const char*, SqliteStatement> statements_;  // By the address of their text.
-  bool has_transaction_ = false;
+  std::optional<PatchRecorder> transaction_;           // While one is open.
+  OutagePosition position_;                            // Before it.
+  std::optional<OutageCommit> commit_;
+  TimePoint next_progress_time_;  // A pass that is complete up to then commits even without a change.
   std::optional<Session> session_;
   OutageWriteFailure failure_;  // Why there is no session.
   TimePoint next_expiry_time_;

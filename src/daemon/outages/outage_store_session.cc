@@ -34,8 +34,7 @@ void OutageStore::write_presence(Instant now) {
     }
   } catch (const std::runtime_error&) {
     // The next batch meets the same failure, and reports it.
-    statements_.clear();
-    connection_.reset();
+    close_files();
   }
 }
 
@@ -141,6 +140,8 @@ OutageSession OutageStore::follow_boot(OutageSession session, Instant now) {
 void OutageStore::start_session(const OutageSession& undated_session, Instant now) {
   session_.emplace();
   const bool has_heartbeat = load_progress();
+  // The random part keeps two sessions apart that start from one state with a clock that is behind.
+  run_sql("UPDATE progress SET epoch = max(?, epoch + 1 + abs(random() % 1000000))", {to_unix_us(now.wall)});
   const Duration previous_lead = clock_.lead;
   session_->stop_time = find_stop_time(
       undated_session, heartbeat_.clock_id == clock_id_ ? measure_clock_step(now) : Duration{});
@@ -164,7 +165,15 @@ void OutageStore::start_session(const OutageSession& undated_session, Instant no
       add_unknown_period(UnixTime(), start);
     }
   } else if (down_since > recorded_until) {
-    add_unknown_period(recorded_until, down_since);
+    // The file is ahead of its heartbeat. Unlike the router's unknown time, a tunnel's yields to its outages.
+    const UnixTime last_end =
+        std::clamp(from_unix_us(query_integer("SELECT max(end) FROM outages WHERE end < ?", {kOpenEnd})),
+                   recorded_until, down_since);
+    run_sql(
+        "INSERT OR IGNORE INTO unverified_periods SELECT name, ?1, 0, ?2 FROM tunnels WHERE end > ?1 AND ?2 "
+        "> ?1",
+        {to_unix_us(recorded_until), to_unix_us(last_end)});
+    add_unknown_period(last_end, down_since);
     run_sql("UPDATE outages SET end = max(start, ?) WHERE end = ?", {to_unix_us(recorded_until), kOpenEnd});
   }
   heartbeat_.recorded_until_unix_us = heartbeat_.alive_until_unix_us = to_unix_us(down_since);

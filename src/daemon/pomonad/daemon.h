@@ -94,7 +94,7 @@ class Daemon : private ApiBackend {
   Transport transport_;
   RouterHost host_;
   std::unique_ptr<HttpServer> http_;
-  std::optional<RecordService> records_{std::in_place, loop_.get_io_context(), host_, config_, log_};
+  std::optional<RecordService> records_{std::in_place, loop_, host_, config_, log_};
   bool is_stopping_ = false;
   std::filesystem::path program_path_ = get_program_path();
   bool is_rehearsing_ = false;

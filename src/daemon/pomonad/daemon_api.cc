@@ -19,6 +19,13 @@ void Daemon::submit_command(Command command, ReplyHandler handle_reply, std::fun
   };
   if (std::holds_alternative<RestartRouter>(command)) {
     begin_restart(std::move(send_reply));
+  } else if (const auto* erasure = std::get_if<EraseLogCopy>(&command)) {
+    host_.submit_command(command, [this, owner = erasure->owner, send_reply](Reply reply) {
+      if (reply) {
+        records_->erase_outage_copy(owner);
+      }
+      send_reply(std::move(reply));
+    });
   } else {
     host_.submit_command(std::move(command), std::move(send_reply), std::move(is_abandoned));
   }

@@ -122,7 +122,7 @@ tl::expected<void, std::string> Daemon::import_handover(const ProcessHandover& h
   for (const auto& [replica, address] : handover.replica_addresses) {
     transport_.set_next_address(SessionId{config_.settings.name, replica}, address);
   }
-  return host_.get_router().import_handover(handover.router);
+  return host_.get_router().import_handover(handover.router).map([this] { records_->handle_takeover(); });
 }
 
 }  // namespace pomona

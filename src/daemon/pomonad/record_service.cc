@@ -55,14 +55,15 @@ std::function<void()> bind_result(const Handler& handler, Result result) {
 
 }  // namespace
 
-RecordService::RecordService(boost::asio::io_context& io, RouterHost& host, const RouterConfig& config,
-                             Log& log)
+RecordService::RecordService(EventLoop& loop, RouterHost& host, const RouterConfig& config, Log& log)
     : host_(host),
       config_(config),
       log_(log),
       presence_time_(read_monotonic_clock() + kMaxHeartbeatAge - kUnreadyRetryInterval),
+      replication_(loop.get_io_context(), host, config, log),
+      commits_(loop.get_poller()),
       store_(config.data_directory, identify_monotonic_clock()),
-      reader_(io) {
+      reader_(loop.get_io_context()) {
   host.get_router().set_clock_id(store_.get_clock_id());
 }
 
@@ -85,16 +86,28 @@ bool RecordService::is_pass_requested() const {
 }
 
 TimePoint RecordService::get_next_deadline() const {
-  return is_pass_requested() ? std::min(due_time_, earliest_time_) : due_time_;
+  return std::min({due_time_, is_pass_requested() ? earliest_time_ : kNever,
+                   commits_.has_values() ? TimePoint() : replication_.get_next_deadline()});
 }
 
 bool RecordService::flush_records(TimePoint time) {
-  flush_time_ = time;
-  return time <= pass_start_ && !is_pass_running_ && writer_state_.batch_count == 0;
+  const bool is_comparing =
+      replication_.get_replicator().is_comparing() && !host_.get_router().find_read_error();
+  flush_time_ = is_comparing ? read_monotonic_clock() : time;
+  return flush_time_ <= pass_start_ && !is_pass_running_ && writer_state_.batch_count == 0 &&
+         !replication_.is_job_running();
+}
+
+void RecordService::handle_takeover() {
+  replication_.get_replicator().begin_comparison(/*trusts_file=*/!host_.get_router().find_read_error());
 }
 
 void RecordService::run_due_work() {
   const TimePoint now = read_monotonic_clock();
+  for (OutageCommit& commit : commits_.take_values()) {
+    replication_.get_replicator().handle_commit(std::move(commit));
+  }
+  replication_.run_due_work(now);
   if (now < earliest_time_ || (now + kPassSlack < due_time_ && !is_pass_requested())) {
     return;
   }
@@ -117,6 +130,12 @@ void RecordService::run_due_work() {
     if (!waiting_queries_.empty() && now >= query_deadline_) {
       fail_queries(make_writer_timeout());
     }
+  } else if (std::optional<CommandError> wait_error = find_comparison_error()) {
+    postpone(now + kPassRetryInterval);
+    submit_presence();
+    if (!waiting_queries_.empty() && now >= query_deadline_) {
+      fail_queries(std::move(*wait_error));
+    }
   } else if (std::optional<CommandError> error = submit_next_batch()) {
     postpone(now + kPassRetryInterval);
     due_time_ = now + kUnreadyRetryInterval;
@@ -125,19 +144,42 @@ void RecordService::run_due_work() {
   }
 }
 
-std::optional<CommandError> RecordService::submit_next_batch(bool is_last) {
-  const bool restarts_session = !is_pass_running_ && writer_state_.has_failed.exchange(false);
-  if (restarts_session) {
+std::optional<CommandError> RecordService::find_comparison_error() {
+  OutageReplicator& replicator = replication_.get_replicator();
+  if (!is_pass_running_ && writer_state_.has_failed.exchange(false)) {
     const std::scoped_lock lock(writer_state_.mutex);
     log_.write_entry(LogLevel::kError, "outages_not_recorded", writer_state_.last_error);
+    restarts_session_ = true;
+    replicator.begin_comparison(/*trusts_file=*/true);
   }
-  const auto take_batch = [&](Router& router) { return router.take_outage_batch(restarts_session); };
+  const std::optional<std::string> cause = !replicator.is_comparing() || host_.get_router().find_read_error()
+                                               ? std::nullopt
+                                               : replicator.advance_comparison(read_monotonic_clock());
+  if (!cause) {
+    return std::nullopt;
+  }
+  return CommandError{ErrorCode::kNotReady, fmt::format("{} is catching up on its outage records: {}",
+                                                        config_.settings.name, *cause)};
+}
+
+std::optional<CommandError> RecordService::submit_next_batch(bool is_last) {
+  const auto take_batch = [&](Router& router) -> tl::expected<OutageBatch, CommandError> {
+    // The router may have become ready in this very slice.
+    if (std::optional<CommandError> error = find_comparison_error()) {
+      return tl::unexpected(std::move(*error));
+    }
+    return router.take_outage_batch(restarts_session_);
+  };
   // A router that has handed its state over must run no further slice.
   auto batch = is_last ? take_batch(host_.get_router()) : host_.run_query(take_batch);
   if (!batch) {
     is_pass_running_ = false;
     submit_presence();
     return batch.error();
+  }
+  restarts_session_ = false;
+  if (replication_.get_replicator().take_fetched_file()) {
+    submit_write([this] { store_.schedule_replacement(); });
   }
   if (!std::exchange(is_pass_running_, !batch->recorded_until)) {
     pass_queries_ = std::exchange(waiting_queries_, {});
@@ -199,6 +241,9 @@ OutageSource RecordService::write_batch(const OutageBatch& batch, const OutageLi
     store_.schedule_integrity_check();
   }
   const auto written = store_.write_batch(batch, limits);
+  if (std::optional<OutageCommit> commit = store_.take_commit()) {
+    commits_.post_value(std::move(*commit));
+  }
   writer_state_.outage_count = store_.get_totals().outage_count;
   writer_state_.outage_us = store_.get_totals().outage_time.count();
   if (!written) {
@@ -214,7 +259,8 @@ OutageSource RecordService::write_batch(const OutageBatch& batch, const OutageLi
 void RecordService::add_counters(Counters& counters) const {
   counters.insert({{"outages", writer_state_.outage_count},
                    {"outage_us", writer_state_.outage_us},
-                   {"outage_write_failures", writer_state_.failure_count}});
+                   {"outage_write_failures", writer_state_.failure_count},
+                   {"outage_copy_failures", replication_.get_replicator().get_failure_count()}});
 }
 
 template <typename Result>

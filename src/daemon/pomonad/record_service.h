@@ -9,7 +9,9 @@
 
 #include "daemon/outages/outage_reader.h"
 #include "daemon/outages/outage_store.h"
+#include "daemon/pomonad/event_loop.h"
 #include "daemon/pomonad/log.h"
+#include "daemon/pomonad/outage_replication.h"
 #include "daemon/pomonad/record_query_queue.h"
 #include "daemon/pomonad/router_host.h"
 #include "formats/config/router_config.h"
@@ -19,7 +21,7 @@ namespace pomona {
 class RecordService final : public RecordBackend {
  public:
   // `config` may change between calls.
-  RecordService(boost::asio::io_context& io, RouterHost& host, const RouterConfig& config, Log& log);
+  RecordService(EventLoop& loop, RouterHost& host, const RouterConfig& config, Log& log);
   // Makes a last pass, and waits for it.
   ~RecordService() override;
   RecordService(const RecordService&) = delete;
@@ -32,6 +34,9 @@ class RecordService final : public RecordBackend {
   // Returns whether the file has all that happened before `time`, and no write is running. Otherwise it
   // starts a pass as soon as it may.
   bool flush_records(TimePoint time);
+  // The previous process has compared the file with its copies, if it was ready.
+  void handle_takeover();
+  void erase_outage_copy(const std::string& owner) { replication_.erase_copy(owner); }
 
   void query_outages(RecordQuery query, RecordClient client, Handler<OutagePage> handle_result) override;
   void query_availability(RecordQuery query, RecordClient client,
@@ -67,6 +72,8 @@ class RecordService final : public RecordBackend {
                                                                       const RecordQuery&),
                     RecordQuery query, RecordClient client, Handler<Result> handle_result);
   void answer_queries(const std::shared_future<PassResult>& result);
+  // Returns why no session can start yet, if the next pass needs one and the router is ready.
+  std::optional<CommandError> find_comparison_error();
   // Returns why the router has no batch, if so.
   std::optional<CommandError> submit_next_batch(bool is_last = false);
   void submit_presence();
@@ -87,6 +94,9 @@ class RecordService final : public RecordBackend {
   std::vector<Query> waiting_queries_;
   std::vector<Query> pass_queries_;  // They arrived before the running pass started.
   TimePoint query_deadline_ = kNever;
+  bool restarts_session_ = false;  // At the next batch.
+  OutageReplication replication_;
+  Mailbox<OutageCommit> commits_;
   WriterState writer_state_;
   OutageStore store_;  // Only the writer's thread uses it.
   std::unique_ptr<boost::asio::thread_pool> writer_;

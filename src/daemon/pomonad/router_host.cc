@@ -155,7 +155,16 @@ void RouterHost::deliver_link_event(LinkId link, const StreamEvent& event) {
   }
 }
 
+void RouterHost::send_session_frame(const SessionId& session, std::string_view frame) {
+  transport_.queue_frame(session, frame);
+  transport_.flush_frames();
+}
+
 void RouterHost::deliver_session_event(const SessionId& session, const StreamEvent& event) {
+  if (session_observer_ != nullptr &&
+      session_observer_->handle_session_event(session, event.kind, event.data)) {
+    return;
+  }
   switch (event.kind) {
     case StreamEvent::Kind::kConnected:
       return router_.handle_session_connected(session);
@@ -186,7 +195,11 @@ void RouterHost::finish_slice() {
   send_frames(output);
   transport_.set_keepalive_deadline(std::max(read_deadline_, slice_start_), router_.get_stall_timeout());
   if (output.has_new_replica_names) {
-    transport_.select_replicas(router_.get_replica_names());
+    const std::vector<std::string> names = router_.get_replica_names();
+    transport_.select_replicas(names);
+    if (session_observer_ != nullptr) {
+      session_observer_->handle_replica_names(names);
+    }
   }
   storage_.submit_writes(std::move(output.storage_writes));
   if (!output.events.empty()) {
@@ -224,6 +237,9 @@ void RouterHost::send_frames(const Output& output) {
   }
   for (const SessionId& session : output.session_closes) {
     transport_.close_stream(session);
+    if (session_observer_ != nullptr) {
+      session_observer_->handle_session_event(session, StreamEvent::Kind::kClosed, {});
+    }
   }
 }
 

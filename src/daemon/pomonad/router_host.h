@@ -22,6 +22,16 @@ class RouterHost {
   using ReplyHandler = std::function<void(Reply)>;
   using EventHandler = std::function<void(const std::vector<Event>&, UnixTime)>;
 
+  // Shares the replica sessions with the router.
+  class SessionObserver {
+   public:
+    virtual ~SessionObserver() = default;
+    // Returns true for a frame that is not the router's.
+    virtual bool handle_session_event(const SessionId& session, StreamEvent::Kind kind,
+                                      std::string_view data) = 0;
+    virtual void handle_replica_names(const std::vector<std::string>& names) = 0;
+  };
+
   RouterHost(Poller& poller, Transport& transport, const RouterSettings& settings, Store store,
              const StoredState& stored_state, EventHandler publish_events);
 
@@ -31,6 +41,10 @@ class RouterHost {
   // Runs a slice if the router has an input or a due timer. The poller's handlers must have run just before.
   // While repairs have precedence, it runs slices until none is due.
   void run_ready_work();
+
+  void set_session_observer(SessionObserver* observer) { session_observer_ = observer; }
+  // Call it between slices. It does nothing without a connection.
+  void send_session_frame(const SessionId& session, std::string_view frame);
 
   // For the calls that Router permits between slices.
   [[nodiscard]] Router& get_router() { return router_; }
@@ -80,6 +94,7 @@ class RouterHost {
   Poller& poller_;
   Transport& transport_;
   EventHandler publish_events_;
+  SessionObserver* session_observer_ = nullptr;
   Router router_;
   LivenessThread liveness_;
   TimePoint next_deadline_{};

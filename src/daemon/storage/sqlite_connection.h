@@ -59,6 +59,7 @@ class SqliteConnection {
   // Returns the first column of the first row as text.
   std::string query_value(const char* sql);
   [[nodiscard]] std::int64_t get_last_row_id() const;
+  [[nodiscard]] sqlite3* get_handle() const { return connection_.get(); }
   [[nodiscard]] bool is_read_only() const;
   // By default, closing the connection moves the write-ahead log into the database file, and deletes it.
   void set_checkpoint_on_close(bool is_enabled);

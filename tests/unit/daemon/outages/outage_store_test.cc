@@ -271,11 +271,13 @@ TEST_F(OutageStoreTest, TimeAfterAnOutdatedDiskIsUnknown) {
 }
 
 TEST_F(OutageStoreTest, DamagedHeartbeatMakesTheTimeSinceTheLastTransactionUnknown) {
+  advance_time(20s);
+  write_pass({});  // It is too early for another transaction.
   std::ofstream(get_path(kHeartbeatFileName)) << std::string(100, 'x');
   advance_time(60s);
   restart_with_tunnel();
 
-  EXPECT_THAT(read_times(), ElementsAre(161s, 1s, 160s));
+  EXPECT_THAT(read_times(), ElementsAre(181s, 1s, 80s));
 }
 
 TEST_F(OutageStoreTest, CorruptFileIsKeptAndReplaced) {

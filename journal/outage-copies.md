@@ -1,0 +1,29 @@
+# Copies of the outage file
+
+**The problem.** Customers are credited from the outage records, nothing can recompute them, and they were on one disk ([bug](bugs/outage_records_are_not_replicated.md)).
+A file has up to 256 MiB, its rows change after they are written, and a corrected clock can move all of them.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Entries of the request log | Four routers would hold 256 MiB each in memory, every start would verify them, and a cut would add thousands of commits beside the clients' |
+| Immutable rows that merge as a set | No start would wait, and a late replica could still contribute. But a merge must join two time scales, two sets of service periods and two sets of IDs, with rules that the sessions already have once |
+| Triggers that number each changed row | A second index and tombstones in every file, and a row codec of our own |
+| Pages of the write-ahead log | At least 4 KiB for each touched index, and SQLite offers no interface to them |
+| **Patchsets of SQLite's session extension, and the whole file where they do not fit** | Both are library calls. A fetched copy is exactly a rolled-back disk, which the store already joins correctly |
+
+## Decisions
+
+- **The core does not know the copies.** They need a disk and no decision of the router, so the daemon takes their frames out of the sessions. The simulator therefore does not cover them. The two roles take their jobs and frames through two functions, and the unit tests step them in virtual time on real files.
+- **An empty file must never overwrite a copy.** So nothing is sent before the first commit of a session, and a session on a missing or old file starts only after half of the replicas have answered. That half meets every majority. An intact file waits only for connected replicas.
+- **The heartbeat had to travel too.** An idle file had no transaction for weeks, so its copy would have called those weeks unknown. An empty transaction every 30 s needs no second mechanism. One more follows each change, since a change is up to 1.9 s ahead of the time that its pass vouches for.
+- **An outage in that overlap** was listed, but counted as unknown. The router's unknown time now starts after the last stored outage, and the time before it is unknown only for each tunnel, which yields to outages.
+- **A restart waits for the running job,** since `execve` waits for a thread that syncs. So a transfer syncs each chunk, and a restart cancels a long check.
+
+## What remains
+
+A replica that is unreachable while its owner fetches may have later records than the others. They are overwritten when it returns, and that time stays unknown. They had not reached a majority.
+After a crash or a stop with an unsent transaction, the replicas get the whole file, because the backlog is in memory.
