@@ -23,6 +23,19 @@ constexpr int kMaxGracePerThreadLag = 1000;
 constexpr Duration kLeaseSlack = Timers{}.hold_time - Timers{}.keepalive_interval;
 // A loop this late for its report of expired evidence is urgent.
 constexpr Duration kUrgentReportLag = milliseconds(10);
+// Evidence that is this old when its link falls silent lasts until the lease has expired and the repair has
+// reached the head-end. See journal/bugs/repaired_tunnel_has_down_event_after_silent_cut.md.
+constexpr Duration kMaxRepairableAge = kMaxEvidenceAge - Timers{}.hold_time - kMaxWakeupDelay;
+constexpr Duration kMinAgeLimit = kTargetEvidenceAge - kPathAgeBudget;
+constexpr Duration kMaxTransitAgeLimit = kTargetEvidenceAge - kMaxHopAllowance;
+
+// Lowers the age limits of a whole path in proportion, so that none exceeds kMaxRepairableAge. A path that
+// cannot meet them passes each newer age on at once.
+Duration compute_repair_lead(const Listing& listing) {
+  constexpr double kLeadRatio =
+      1.0 * (kMaxTransitAgeLimit - kMaxRepairableAge) / (kMaxTransitAgeLimit - kMinAgeLimit);
+  return duration_cast<Duration>(kLeadRatio * std::max(listing.limit.age - kMinAgeLimit, Duration{}));
+}
 
 }  // namespace
 
@@ -210,9 +223,14 @@ void LivenessAgent::run_group(ListingGroup& group, TimePoint now, bool is_tick, 
   LivenessPeer* peer = find_peer(group.in_session);
   LivenessPeer* upstream = peer != nullptr && peer->can_list_ages() ? peer : nullptr;
   const bool has_due_listing = group.due_time <= now + kEarlyTickInterval;
+  // On a saturated machine, further keepalives would delay the repairs.
+  const auto get_due_time = [is_early =
+                                 upstream != nullptr && now >= saturated_until_](const Listing& listing) {
+    return listing.get_due_time() - (is_early ? compute_repair_lead(listing) : Duration{});
+  };
   if (has_due_listing) {
     for (ListingEntry& listing : group.entries) {
-      if (listing.get_due_time() <= now + kEarlyTickInterval) {
+      if (get_due_time(listing) <= now + kEarlyTickInterval) {
         check_listing(listing, upstream, now, max_evidence, output);
       }
     }
@@ -235,8 +253,9 @@ void LivenessAgent::run_group(ListingGroup& group, TimePoint now, bool is_tick, 
       listing.update_evidence();
       watch_listing(listing, now, output);
     }
-    group.due_time = std::min(group.due_time, listing.get_due_time());
-    schedule_listing(listing, lead_time, now);
+    const TimePoint due_time = get_due_time(listing);
+    group.due_time = std::min(group.due_time, due_time);
+    schedule_listing(listing, due_time - lead_time, now);
   }
 }
 
@@ -270,8 +289,7 @@ void LivenessAgent::watch_listing(Listing& listing, TimePoint now, LivenessOutpu
 }
 
 // Arrivals need not wake the thread, so it polls for evidence that is overdue.
-void LivenessAgent::schedule_listing(const Listing& listing, Duration lead_time, TimePoint now) {
-  TimePoint time = listing.get_due_time() - lead_time;
+void LivenessAgent::schedule_listing(const Listing& listing, TimePoint time, TimePoint now) {
   if (time > due_time_) {
     return;
   }

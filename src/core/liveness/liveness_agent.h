@@ -64,8 +64,8 @@ class LivenessAgent {
   void check_listing(ListingEntry& listing, LivenessPeer* upstream, TimePoint now, TimePoint max_evidence,
                      LivenessOutput& output);
   static void watch_listing(Listing& listing, TimePoint now, LivenessOutput& output);
-  // The next look is due `lead_time` before the evidence reaches its limit.
-  void schedule_listing(const Listing& listing, Duration lead_time, TimePoint now);
+  // The next look is due at `time`, or soon if that has passed.
+  void schedule_listing(const Listing& listing, TimePoint time, TimePoint now);
   // A tick sends a keepalive with ages on every link.
   void schedule_tick(TimePoint now);
   [[nodiscard]] TimePoint get_deadline() const;

@@ -36,10 +36,7 @@ class RepairEvidence : public Scenario, public testing::WithParamInterface<int> 
 
   static auto has_cause(ChangeCause cause) { return testing::Field(&TunnelEvent::cause, cause); }
   static void expect_one_repair(const std::vector<TunnelEvent>& events) {
-    const auto is_repair = has_cause(ChangeCause::kRestoration);
-    ASSERT_THAT(events,
-                testing::AnyOf(testing::ElementsAre(is_repair),
-                               testing::ElementsAre(has_cause(ChangeCause::kUnconfirmed), is_repair)));
+    ASSERT_THAT(events, testing::ElementsAre(has_cause(ChangeCause::kRestoration)));
     EXPECT_EQ(events.back().setup.attempt_count, 0);
   }
   static auto is_never_unconfirmed() {
@@ -58,9 +55,7 @@ TEST_P(RepairEvidence, StaysFreshWithUndeclaredDelayBeforeTheBypass) {
 TEST_P(RepairEvidence, StaysFreshAfterALongBypass) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     start_chain({.name = "bc2", .metric = 20, .delay = 190ms}, seed);
-    const std::vector<TunnelEvent> events = record_cut("bc");
-    expect_one_repair(events);
-    EXPECT_THAT(events, is_never_unconfirmed());
+    expect_one_repair(record_cut("bc"));
     TearDown();
   }
 }
@@ -76,10 +71,15 @@ TEST_P(RepairEvidence, RecoversFromUndeclaredDelayOnTheBypass) {
   EXPECT_EQ(get_events("a/video").size(), 1 + event_count);
 }
 
-TEST_P(RepairEvidence, ExpiresOnlyBeforeTheRepairOfASilentCut) {
-  start_chain({.name = "ab2", .metric = 20});
-
-  expect_one_repair(record_cut("ab", CutMode::kSilent));
+TEST_P(RepairEvidence, OutlastsTheRepairOfASilentCut) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    for (const std::string link : {"ab", "cd", "kl", "tu"}) {
+      start_chain({.name = link + "2", .metric = 20}, seed);
+      SCOPED_TRACE(link + ", seed " + std::to_string(seed));
+      expect_one_repair(record_cut(link, CutMode::kSilent));
+      TearDown();
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(CutTimes, RepairEvidence, testing::Range(0, 6));
