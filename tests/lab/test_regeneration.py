@@ -211,7 +211,7 @@ def test_next_run_completes_a_failed_one(network, blocked_path):
         assert (config["limits"]["max_tunnels"], config["data_directory"]) == (7, f"/srv/pomona/{router}")
 
 
-@pytest.mark.parametrize("added_line, mode", [("short\n", 0o600), ("", 0o644)])
+@pytest.mark.parametrize("added_line, mode", [("short\n", 0o600), ("passwordpassword\n", 0o600), ("", 0o644)])
 def test_invalid_network_key_reaches_no_host(network, added_line, mode):
     network.generate(make_ring())
     key_file = network.directory / "secrets" / "network.key"
@@ -220,6 +220,14 @@ def test_invalid_network_key_reaches_no_host(network, added_line, mode):
     files = read_directory(network)
     assert "network.key" in network.generate(make_ring(5), expected_status=2).stderr
     assert read_directory(network) == files
+
+
+def test_guessable_network_key_that_the_hosts_have_stays_valid(network):
+    network.generate(make_ring())
+    for key_file in network.directory.glob("**/network.key"):
+        key_file.write_text("passwordpassword\n")
+    network.generate(make_ring(5))
+    assert {path.read_text() for path in network.directory.glob("**/network.key")} == {"passwordpassword\n"}
 
 
 def test_address_is_reverted_after_a_kill_during_the_creation_of_its_certificate(network):

@@ -198,6 +198,18 @@ std::string get_listed_hash(const std::string& value) {
   return is_token_hash(value) ? value : hash_token(value);
 }
 
+bool is_guessable_secret(std::string_view value) {
+  constexpr std::size_t kMinTrigramCount = 18;  // 128 bits in Base64 have 20, and in hexadecimal 30.
+  std::set<std::string_view> trigrams;
+  for (std::size_t index = 0; index + 3 <= value.size(); ++index) {
+    // Those of a sequence, such as "aaa" or "123", do not count.
+    if (value[index + 1] - value[index] != value[index + 2] - value[index + 1]) {
+      trigrams.insert(value.substr(index, 3));
+    }
+  }
+  return trigrams.size() < kMinTrigramCount;
+}
+
 std::string generate_secret() {
   std::array<unsigned char, 32> bytes{};
   POMONA_CHECK(RAND_bytes(bytes.data(), bytes.size()) == 1, "the random generator failed");

@@ -49,6 +49,9 @@ std::string hash_token(std::string_view token);
 // `value` is a token or its hash, from a token file.
 std::string get_listed_hash(const std::string& value);
 
+// Whether `value` is too short or too regular to be the text of 128 random bits. False proves no randomness.
+bool is_guessable_secret(std::string_view value);
+
 // Returns 256 random bits as hexadecimal digits.
 std::string generate_secret();
 

@@ -160,6 +160,31 @@ tl::expected<std::string, std::string> choose_inventory_token(const fs::path& fi
   });
 }
 
+// A recorded handshake lets anyone test guesses of a key. One that a host already has stays valid until the
+// operator rotates it, and so does any key of a deployed network whose hosts' copies are lost.
+Status check_network_keys(const fs::path& directory, const DeploymentPlan& previous) {
+  auto keys = read_secret_file(directory / kNetworkKeyFile);
+  if (!keys) {
+    return tl::unexpected(keys.error());
+  }
+  std::erase_if(*keys, std::not_fn(is_guessable_secret));
+  bool are_old_keys_known = previous.hosts.empty();
+  for (const Host& host : previous.hosts) {
+    if (const auto old_keys =
+            read_secret_file(directory.parent_path() / "hosts" / host.name / "secrets" / kNetworkKeyFile)) {
+      are_old_keys_known = true;
+      std::erase_if(*keys, [&](const std::string& key) { return std::ranges::count(*old_keys, key) > 0; });
+    }
+  }
+  if (!keys->empty() && are_old_keys_known) {
+    return tl::unexpected(
+        fmt::format("{}: a new key is short or regular, so it could be guessed from a recorded handshake; "
+                    "use the output of `openssl rand -hex 32`",
+                    (directory / kNetworkKeyFile).string()));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status create_missing_secrets(const fs::path& directory, const DeploymentPlan& plan) {
@@ -177,8 +202,8 @@ Status create_missing_secrets(const fs::path& directory, const DeploymentPlan& p
 
 Status check_secrets(const fs::path& directory, const DeploymentPlan& previous, const DeploymentPlan& plan) {
   if (std::error_code ignored; exists(directory / kNetworkKeyFile, ignored)) {
-    if (const auto values = read_secret_file(directory / kNetworkKeyFile); !values) {
-      return tl::unexpected(values.error());
+    if (const Status status = check_network_keys(directory, previous); !status) {
+      return status;
     }
   }
   for (const auto& [name, field] : {std::pair(kAdminTokenFile, &Inventory::token),

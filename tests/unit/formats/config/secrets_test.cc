@@ -21,6 +21,16 @@ class SecretFile : public testing::Test {
   std::filesystem::path file = std::filesystem::path(testing::TempDir()) / generate_secret();
 };
 
+TEST(Secret, IsGuessableIfItIsShortOrRegular) {
+  for (const char* value : {"passwordpassword", "passwordpasswordpasswordpassword", "Winter2027!backbone",
+                            "key-0123456789abcdef", "abcdefghijklmnopqrstuvwxyz0123456789"}) {
+    EXPECT_TRUE(is_guessable_secret(value)) << value;
+  }
+  for (const char* value : {"5d0f3b9ac47e12d688b1f09c7a3e64d2", "q3Zr8+LmW0xT/a9KdYe2Bg=="}) {
+    EXPECT_FALSE(is_guessable_secret(value)) << value;
+  }
+}
+
 TEST_F(SecretFile, ListsSeveralValuesInOrder) {
   EXPECT_THAT(write_and_read({"\xEF\xBB\xBF# new", " 0123456789abcdef \r", "", "fedcba9876543210"}).value(),
               ElementsAre("0123456789abcdef", "fedcba9876543210"));
