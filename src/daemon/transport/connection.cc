@@ -70,9 +70,10 @@ Connection::Connection(const Environment& environment, FileDescriptor socket, Pe
   watch_.set_events(EPOLLIN);
 }
 
-void Connection::start_dialing(const TlsContext& context, const Preamble& preamble, const NetworkKey& key) {
+void Connection::start_dialing(const TlsContext& context, const Preamble& preamble, const NetworkKey& key,
+                               std::string_view previous_group) {
   // A socket that is still connecting refuses the write with EAGAIN, like one that is full.
-  tls_.emplace(context, preamble, key);
+  tls_.emplace(context, preamble, key, previous_group);
   flush_frames(read_monotonic_clock());
 }
 

@@ -54,7 +54,8 @@ class Connection {
   // twice as long.
   Connection(const Environment& environment, FileDescriptor socket, Peer peer, Duration connect_timeout);
 
-  void start_dialing(const TlsContext& context, const Preamble& preamble, const NetworkKey& key);
+  void start_dialing(const TlsContext& context, const Preamble& preamble, const NetworkKey& key,
+                     std::string_view previous_group);
   void start_accepting(const TlsContext& context, TlsChannel::KeySelector select_key);
 
   // Fails the connection unless the peer proves one of `keys` within `proof_timeout`, since its proof may be

@@ -54,6 +54,10 @@ bool ReplayWindow::is_fresh(std::uint64_t sequence) const {
   return sequence > highest_sequence_ || (distance < kReplayWindowSize && (seen_mask_ >> distance & 1U) == 0);
 }
 
+bool ReplayWindow::has_gap_after(std::uint64_t sequence) const {
+  return std::cmp_less(std::countr_one(seen_mask_), highest_sequence_ - sequence);
+}
+
 void ReplayWindow::record_sequence(std::uint64_t sequence) {
   if (sequence > highest_sequence_) {
     const std::uint64_t shift = sequence - highest_sequence_;
@@ -136,7 +140,8 @@ std::optional<DatagramContent> DatagramOpener::open_datagram(std::span<unsigned 
   window_.record_sequence(sequence);
   return DatagramContent{
       load_big_u64(&datagram[EpochCipher::kHeaderBytes]),
-      {reinterpret_cast<const char*>(&datagram[kPayloadOffset]), datagram.size() - kDatagramEnvelopeBytes}};
+      {reinterpret_cast<const char*>(&datagram[kPayloadOffset]), datagram.size() - kDatagramEnvelopeBytes},
+      window_.has_gap_after(sequence)};
 }
 
 }  // namespace pomona

@@ -41,6 +41,8 @@ class ReplayWindow {
   // Requires is_fresh(sequence).
   void record_sequence(std::uint64_t sequence);
   [[nodiscard]] std::uint64_t get_highest_sequence() const { return highest_sequence_; }
+  // Whether a number between `sequence`, which is recorded, and the highest one is missing.
+  [[nodiscard]] bool has_gap_after(std::uint64_t sequence) const;
 
  private:
   std::uint64_t highest_sequence_;
@@ -68,6 +70,7 @@ class EpochCipher {
 struct DatagramContent {
   std::uint64_t due_time_us = 0;  // See Connection::admit_datagram.
   std::string_view payload;
+  bool is_followed_by_gap = false;  // Only open_datagram sets it. See ReplayWindow::has_gap_after.
 };
 
 inline constexpr std::size_t kDatagramEnvelopeBytes =

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/model/settings.h"
 #include "daemon/transport/clock.h"
 
 namespace pomona {
@@ -61,7 +62,8 @@ void DatagramLinks::add_connection(LinkId link, Connection& connection) {
                                peer_address ? DatagramAddress::narrow(*peer_address) : DatagramAddress()},
                     .is_dialed = is_dialed,
                     .sealer = DatagramSealer(make_source(!is_dialed)),
-                    .opener = DatagramOpener(make_source(is_dialed))});
+                    .opener = DatagramOpener(make_source(is_dialed)),
+                    .keepalive_time = read_monotonic_clock()});
   are_notices_valid_ = false;
   update_watch();
 }
@@ -199,21 +201,32 @@ void DatagramLinks::handle_datagram(std::span<unsigned char> datagram, const Dat
       std::ranges::find_if(links_, [id = DatagramOpener::read_connection_id(datagram)](const Link& entry) {
         return entry.opener.get_connection_id() == id;
       });
-  if (link == links_.end() && handle_other_datagram_(datagram, source.widen())) {
+  if (link == links_.end()) {
+    environment_.counters.datagrams_rejected += handle_other_datagram_(datagram, source.widen()) ? 0 : 1;
     return;
   }
-  const std::uint64_t old_sequence = link == links_.end() ? 0 : link->opener.get_highest_sequence();
-  const auto content = link == links_.end() ? std::nullopt : link->opener.open_datagram(datagram);
+  const std::uint64_t old_sequence = link->opener.get_highest_sequence();
+  const auto content = link->opener.open_datagram(datagram);
+  const bool is_newest = link->opener.get_highest_sequence() > old_sequence;
+  if (!link->is_dialed && link->address_selector.record_datagram(source, is_newest, now)) {
+    are_notices_valid_ &= link->target.peer_address.length != 0;
+    link->target.peer_address = source;
+  }
   if (!content ||
       std::cmp_greater(content->due_time_us, (now + kMaxMarkedDelay).time_since_epoch().count())) {
     ++environment_.counters.datagrams_rejected;
     return;
   }
   ++environment_.counters.frames_received;
-  if (!link->is_dialed && link->opener.get_highest_sequence() > old_sequence) {
-    are_notices_valid_ &= link->target.peer_address.length != 0;
-    link->target.peer_address = source;
+  // A stall notice has no time, and may have been delayed. After a stall its sender seals the next notice,
+  // whose sequence number is then missing. If all later datagrams are missing too, the last one dates it.
+  if (content->payload.empty()) {
+    if (!content->is_followed_by_gap) {
+      report_datagram(*link, {}, std::min(now, link->keepalive_time + kMaxHoldTime));
+    }
+    return;
   }
+  link->keepalive_time = is_newest ? now : link->keepalive_time;
   const TimePoint due_time = content->due_time_us == 0 ? now : TimePoint(Duration(content->due_time_us));
   if (due_time <= now) {
     report_datagram(*link, std::string(content->payload), due_time);

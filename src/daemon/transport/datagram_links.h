@@ -82,6 +82,8 @@ class DatagramLinks {
     std::uint8_t notice_age = 0;  // The datagrams that were sealed after the stall notice.
     DatagramSealer sealer;
     DatagramOpener opener;
+    PeerAddressSelector address_selector;
+    TimePoint keepalive_time;  // When the newest keepalive was read, or else the connection was established.
     std::shared_ptr<LivenessPath> liveness_path;
   };
 

@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "daemon/transport/datagram_socket.h"
+#include "daemon/transport/peer_address_selector.h"
 
 namespace pomona {
 
@@ -17,6 +17,7 @@ struct LivenessPath {
   DatagramTarget target;
   DatagramSealer sealer;
   DatagramOpener opener;
+  PeerAddressSelector address_selector;
 
   // The loop writes these.
   std::atomic<Duration> emulated_delay;

@@ -126,6 +126,10 @@ class LivenessThread::Worker {
     LivenessPath& path = **match;
     const std::uint64_t old_sequence = path.opener.get_highest_sequence();
     const auto content = path.opener.open_datagram(datagram);
+    if (!path.is_dialed && path.address_selector.record_datagram(
+                               source, path.opener.get_highest_sequence() > old_sequence, now)) {
+      path.target.peer_address = source;
+    }
     if (!content ||
         std::cmp_greater(content->due_time_us, (now + kMaxMarkedDelay).time_since_epoch().count())) {
       ++counters_.datagrams_rejected;
@@ -133,9 +137,6 @@ class LivenessThread::Worker {
       return;
     }
     ++counters_.frames_received;
-    if (!path.is_dialed && path.opener.get_highest_sequence() > old_sequence) {
-      path.target.peer_address = source;
-    }
     const TimePoint due_time = content->due_time_us == 0 ? now : TimePoint(Duration(content->due_time_us));
     if (due_time <= now) {
       agent_.handle_datagram(path.session, content->payload, due_time);

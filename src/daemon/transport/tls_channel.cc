@@ -28,8 +28,13 @@ TlsChannel::TlsChannel(const TlsContext& context)
   SSL_set_app_data(ssl_.get(), this);
 }
 
-TlsChannel::TlsChannel(const TlsContext& context, const Preamble& preamble, NetworkKey key)
+TlsChannel::TlsChannel(const TlsContext& context, const Preamble& preamble, NetworkKey key,
+                       std::string_view previous_group)
     : TlsChannel(context) {
+  if (!previous_group.empty()) {
+    // If `group_` names that group already, this call fails and changes nothing.
+    SSL_set1_groups_list(ssl_.get(), fmt::format("{}:{}", group_, previous_group).data());
+  }
   identity_ = format_preamble(preamble);
   key_ = std::move(key);
   SSL_set_psk_use_session_callback(ssl_.get(), offer_key);
@@ -76,6 +81,11 @@ tl::expected<void, std::string> TlsChannel::encrypt(std::string_view plaintext) 
     return tl::unexpected("TLS: " + take_tls_error());
   }
   return {};
+}
+
+std::string TlsChannel::get_negotiated_group() const {
+  const char* name = SSL_group_to_name(ssl_.get(), static_cast<int>(SSL_get_negotiated_group(ssl_.get())));
+  return name == nullptr ? "" : name;
 }
 
 std::vector<KeyProof> TlsChannel::prove_keys(const std::vector<NetworkKey>& keys) {

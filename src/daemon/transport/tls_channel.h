@@ -21,8 +21,10 @@ class TlsChannel {
   // authenticated before is_established().
   using KeySelector = std::function<tl::expected<NetworkKey, std::string>(const Preamble&)>;
 
-  // The dialing end. Its first ciphertext is ready at once.
-  TlsChannel(const TlsContext& context, const Preamble& preamble, NetworkKey key);
+  // The dialing end. Its first ciphertext is ready at once. It also offers `previous_group`, unless that is
+  // empty.
+  TlsChannel(const TlsContext& context, const Preamble& preamble, NetworkKey key,
+             std::string_view previous_group = {});
   // The accepting end.
   TlsChannel(const TlsContext& context, KeySelector select_key);
   TlsChannel(const TlsChannel&) = delete;
@@ -41,6 +43,8 @@ class TlsChannel {
   [[nodiscard]] bool is_established() const { return is_established_; }
   // The tls_group with which this end has opened the channel.
   [[nodiscard]] const std::string& get_group() const { return group_; }
+  // OpenSSL's name of the group on which the ends have agreed. Requires is_established().
+  [[nodiscard]] std::string get_negotiated_group() const;
 
   // Returns a proof for each of `keys` that this end has not proved yet. Requires is_established().
   [[nodiscard]] std::vector<KeyProof> prove_keys(const std::vector<NetworkKey>& keys);

@@ -332,6 +332,7 @@ void Transport::handle_established(Connection& connection) {
   }
   if (stream.dialer) {
     stream.dialer->handle_established(read_monotonic_clock());
+    stream.previous_group = connection.get_tls().get_negotiated_group();
   }
   handle_event(connection, StreamEvent::Kind::kConnected, {}, kNever);
   connection.apply_keys(settings_.tls.get_keys(), settings_.hold_time);

@@ -126,6 +126,8 @@ class Transport : private Connection::Listener {
     std::string link;  // Empty for a replica session.
     std::unique_ptr<Dialer> dialer;
     std::string last_failure;
+    // Of the last connection. The peer keeps it until it has reloaded another tls_group too.
+    std::string previous_group;
   };
 
   // transport.cc

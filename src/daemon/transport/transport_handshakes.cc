@@ -55,7 +55,8 @@ void Transport::dial_stream(const StreamId& id, Stream& stream, TimePoint now) {
   const NetworkKey& key = keys[stream.dialer->get_failed_pass_count() % keys.size()];
   connection.start_dialing(
       settings_.tls,
-      {.key_id = key.id, .dialer = settings_.name, .acceptor = stream.peer, .link = stream.link}, key);
+      {.key_id = key.id, .dialer = settings_.name, .acceptor = stream.peer, .link = stream.link}, key,
+      stream.previous_group);
 }
 
 void Transport::report_dial_failure(Stream& stream, std::string_view cause) {

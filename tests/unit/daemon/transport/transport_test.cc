@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "core/model/settings.h"
 #include "daemon/transport/clock.h"
 
 namespace pomona {
@@ -25,13 +26,26 @@ TlsContext make_tls(const std::vector<std::string>& secrets) {
   return TlsContext::create("X25519", secrets).value();
 }
 
+FileDescriptor open_ephemeral_socket(const std::string& host) {
+  return open_datagram_socket(parse_numeric_address({host, 0}).value()).value();
+}
+
+// Returns a listener and a datagram socket with the same port. Another test may have a free TCP port for UDP.
+std::pair<FileDescriptor, FileDescriptor> open_link_sockets(const std::string& host) {
+  for (int attempt = 1;; ++attempt) {
+    FileDescriptor listener = open_listener({host, 0}).value();
+    if (auto datagram_socket = open_datagram_socket(listener); datagram_socket || attempt == 100) {
+      return {std::move(listener), std::move(datagram_socket).value()};
+    }
+  }
+}
+
 // Records the events of one transport as text.
 struct TestHost {
   TestHost(std::string name, const std::string& host)
       : settings{.name = std::move(name), .tls = make_tls({"key"}), .hold_time = 5s} {
-    FileDescriptor listener = open_listener({host, 0}).value();
+    auto [listener, datagram_socket] = open_link_sockets(host);
     getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length);
-    FileDescriptor datagram_socket = open_datagram_socket(listener).value();
     transport.emplace(
         poller, std::move(listener), std::move(datagram_socket), settings,
         [this](std::string_view /*code*/, std::string_view message) { failures.emplace_back(message); });
@@ -466,45 +480,142 @@ TEST_F(RemoteLink, OnlyOneLivenessPathGetsTheKeysOfAConnection) {
 }
 
 // The relay has the UDP port of b, which reads its datagrams from another one.
-TEST_F(RemoteLink, ReplayedOrForgedDatagramIsRejectedAndRedirectsNothing) {
-  FileDescriptor listener = open_listener({"127.0.0.2", 0}).value();
-  const FileDescriptor relay = open_datagram_socket(listener).value();
-  const FileDescriptor stranger = open_datagram_socket(open_listener({"127.0.0.1", 0}).value()).value();
-  FileDescriptor datagram_socket = open_datagram_socket(open_listener({"127.0.0.2", 0}).value()).value();
-  SocketAddress target;
-  getsockname(datagram_socket.get(), reinterpret_cast<sockaddr*>(&target.storage), &target.length);
-  getsockname(listener.get(), reinterpret_cast<sockaddr*>(&b.address.storage), &b.address.length);
-  a.settings.links[0].address = convert_to_endpoint(b.address);
-  b.transport.emplace(b.poller, std::move(listener), std::move(datagram_socket), b.settings,
-                      [](auto, auto) {});
-  connect_hosts();
-  const auto receive = [&](const FileDescriptor& socket, Duration timeout) {
+class InterceptedLink : public RemoteLink {
+ protected:
+  void SetUp() override {
+    auto [listener, relay_socket] = open_link_sockets("127.0.0.2");
+    relay = std::move(relay_socket);
+    FileDescriptor datagram_socket = open_ephemeral_socket("127.0.0.2");
+    getsockname(datagram_socket.get(), reinterpret_cast<sockaddr*>(&target.storage), &target.length);
+    getsockname(listener.get(), reinterpret_cast<sockaddr*>(&b.address.storage), &b.address.length);
+    a.settings.links[0].address = convert_to_endpoint(b.address);
+    b.transport.emplace(b.poller, std::move(listener), std::move(datagram_socket), b.settings,
+                        [](auto, auto) {});
+    connect_hosts();
+  }
+
+  std::string receive_bytes(const FileDescriptor& socket, Duration timeout) {
     std::string bytes(kMaxDatagramBytes, '\0');
     ssize_t size = -1;
     run_until([&] { return size >= 0 || (size = recv(socket.get(), bytes.data(), bytes.size(), 0)) >= 0; },
               timeout);
     return bytes.substr(0, std::max<ssize_t>(size, 0));
-  };
-  const auto send = [&](const FileDescriptor& socket, const std::string& bytes) {
+  }
+
+  void send_to_acceptor(const FileDescriptor& socket, const std::string& bytes) {
     sendto(socket.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<sockaddr*>(&target.storage),
            target.length);
-  };
-  a.send_datagram(link, "first");
-  const std::string first = receive(relay, 20s);
-  a.send_datagram(link, "second");
-  const std::string second = receive(relay, 20s);
+  }
 
-  send(relay, second);
+  std::string intercept_datagram(const std::string& payload) {
+    a.send_datagram(link, payload);
+    return receive_bytes(relay, 20s);
+  }
+
+  // The announcer seals the next notice afterwards.
+  std::string intercept_stall_notice() {
+    a.transport->set_keepalive_deadline(read_monotonic_clock(), 1h);
+    a.transport->set_keepalive_deadline(read_monotonic_clock() - 1h, 1h);
+    std::string notice = receive_bytes(relay, 20s);
+    a.transport->set_keepalive_deadline(read_monotonic_clock(), 1h);
+    return notice;
+  }
+
+  // Returns the datagram once b has read it.
+  std::string forward_datagram(const FileDescriptor& socket) {
+    std::string bytes = intercept_datagram("keepalive");
+    b.events.clear();
+    send_to_acceptor(socket, bytes);
+    EXPECT_TRUE(run_until([&] { return !b.events.empty(); }));
+    return bytes;
+  }
+
+  FileDescriptor relay{-1};
+  FileDescriptor stranger = open_ephemeral_socket("127.0.0.1");
+  SocketAddress target;
+};
+
+TEST_F(InterceptedLink, ReplayedOrForgedDatagramIsRejectedAndRedirectsNothing) {
+  const std::string first = intercept_datagram("first");
+  const std::string second = intercept_datagram("second");
+
+  send_to_acceptor(relay, second);
   for (const std::string& bytes : {second, second + "x", std::string(), std::string(2000, 'x'), first}) {
-    send(stranger, bytes);
+    send_to_acceptor(stranger, bytes);
   }
   run_until([&] { return b.events.size() == 2; });
   b.send_datagram(link, "reply");
 
   EXPECT_THAT(b.events, ElementsAre("datagram: second", "datagram: first"));
   EXPECT_EQ(b.transport->get_counters().datagrams_rejected, 4);
-  EXPECT_NE(receive(relay, 20s), "");
-  EXPECT_EQ(receive(stranger, 10ms), "");
+  EXPECT_NE(receive_bytes(relay, 20s), "");
+  EXPECT_EQ(receive_bytes(stranger, 10ms), "");
+}
+
+TEST_F(InterceptedLink, RepliesFollowANewAddressButNoCopyThatOvertakesItsOriginal) {
+  for (const FileDescriptor* socket : {&relay, &relay}) {
+    forward_datagram(*socket);
+    run_for(PeerAddressSelector::kMinSoleSourceTime);
+  }
+  for (std::uint64_t count = 1; count <= 3; ++count) {
+    send_to_acceptor(relay, forward_datagram(stranger));
+    run_until([&] { return b.transport->get_counters().datagrams_rejected == count; });
+    b.send_datagram(link, "reply");
+    ASSERT_NE(receive_bytes(relay, 20s), "");
+    run_for(PeerAddressSelector::kMinSoleSourceTime);
+  }
+
+  for (const FileDescriptor* socket : {&stranger, &stranger}) {
+    forward_datagram(*socket);
+    run_for(PeerAddressSelector::kMinSoleSourceTime);
+  }
+  b.send_datagram(link, "reply");
+  EXPECT_NE(receive_bytes(stranger, 20s), "");
+}
+
+TEST_F(InterceptedLink, StallNoticeIsIgnoredOnceItsSenderHasResumed) {
+  const std::string notice = intercept_stall_notice();
+  forward_datagram(relay);
+
+  send_to_acceptor(relay, notice);
+  send_to_acceptor(relay, intercept_datagram("last"));
+  run_until([&] { return b.events.back() == "datagram: last"; });
+
+  EXPECT_THAT(b.events, ElementsAre("datagram: keepalive", "datagram: last"));
+}
+
+TEST_F(InterceptedLink, DelayedStallNoticeIsDatedByTheLastKeepalive) {
+  forward_datagram(relay);
+  const TimePoint keepalive_time = read_monotonic_clock();
+  const std::string notice = intercept_stall_notice();
+  run_for(kMaxHoldTime + 10ms);
+
+  send_to_acceptor(relay, notice);
+  std::vector<StreamEvent> events;
+  b.is_stalled = true;
+  ASSERT_TRUE(run_until([&] {
+    b.transport->read_datagrams();
+    return !events.empty() || !(events = b.transport->take_events()).empty();
+  }));
+
+  EXPECT_LE(events.at(0).arrival_time, keepalive_time + kMaxHoldTime);
+}
+
+TEST_F(TransportPair, DialerReconnectsWithThePreviousGroupUntilItsPeerHasTheNewOne) {
+  connect_hosts();
+  a.settings.tls = TlsContext::create("P-256", {"key"}).value();
+  for (const char* acceptor_group : {"X25519", "X25519", "P-256", "P-256"}) {
+    b.settings.tls = TlsContext::create(acceptor_group, {"key"}).value();
+    apply_settings();
+    b.transport->close_stream(link);
+    ASSERT_NO_FATAL_FAILURE(wait_until_connected()) << acceptor_group;
+  }
+  EXPECT_EQ(b.transport->get_counters().refused_connections, 0);
+
+  b.settings.tls = make_tls({"key"});
+  apply_settings();
+  b.transport->close_stream(link);
+  EXPECT_TRUE(run_until([&] { return b.transport->get_counters().refused_connections > 0; }));
 }
 
 TEST_P(EmulatedLink, DelaysDatagramsAndDropsThoseInFlightAtACut) {
