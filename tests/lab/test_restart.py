@@ -312,7 +312,7 @@ class InstalledRouter(StandaloneRouter):
 def installed(tmp_path, reserve_ports):
     base_port = reserve_ports()
     router = InstalledRouter(tmp_path, base_port)
-    neighbor = StandaloneRouter(tmp_path, base_port, "b", {"ab": "a"})
+    neighbor = router.neighbor = StandaloneRouter(tmp_path, base_port, "b", {"ab": "a"})
     with socket.socket(type=socket.SOCK_DGRAM, family=socket.AF_UNIX) as router.manager, \
             contextlib.ExitStack() as cleanup:
         router.manager.bind(f"\0pomona-restart-{os.getpid()}")
@@ -354,7 +354,8 @@ def test_a_program_that_cannot_start_is_refused(installed, script, message):
 
 # Each script passes its rehearsal, and then breaks what the start needs.
 @pytest.mark.parametrize("script, message", [
-    ('rm "$0"', "cannot execute"), ('[ -z "$3" ] && echo broken >> "$2"', "could not start")])
+    ('rm "$0"', "cannot execute"), ('[ -z "$3" ] && echo broken >> "$2"', "could not start"),
+    ('chmod -x "$0"', "Permission denied"), ('ln -sf /bin/false "$0"', "has changed since its rehearsal")])
 def test_a_start_that_fails_returns_to_the_previous_program(installed, script, message):
     changed = installed.get_path_change_time()
     installed.install_script(f'{script}\nexec {POMONAD} "$@"')
@@ -362,6 +363,21 @@ def test_a_start_that_fails_returns_to_the_previous_program(installed, script, m
     wait_until(lambda: installed.call("GET", "/v1/status")[1]["ready"])
     assert installed.get_path_change_time() == changed
     assert "event=restart_failed" in installed.read_log()
+
+
+def test_a_neighbor_that_only_dials_resumes_although_it_has_reloaded_another_tls_group(installed):
+    changed = installed.get_path_change_time()
+    acceptor = installed.neighbor
+    boot_id = acceptor.call("GET", "/v1/status")[1]["boot_id"]
+    acceptor.edit_config('address = "127.0.0.1', 'address = "127.0.0.2')
+    installed.edit_config("emulation", 'tls_group = "P-256"\nemulation')
+    for router in (acceptor, installed):
+        assert router.call("POST", "/v1/reload")[0] < 300
+    run_pomona("--api", "http://{}:{}".format(*acceptor.api_address), "router", "restart", "b",
+               env={**os.environ, "POMONA_TOKEN": ADMIN_TOKEN})
+    assert acceptor.call("GET", "/v1/status")[1]["boot_id"] != boot_id
+    wait_until(lambda: acceptor.call("GET", "/v1/status")[1]["counters"]["relayed_links"] == 1)
+    assert installed.get_path_change_time() == changed
 
 
 def test_the_previous_program_remembers_a_refused_file(installed):

@@ -53,7 +53,11 @@ tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_
   handover = daemon.serve_until_stopped();
   if (handover) {
     // The evidence ages meanwhile, so no destructor runs. It could wait for the disk, or for a query.
-    handover->start_error = execute_program(*handover, arguments);
+    handover->start_error =
+        read_file_identity(handover->program_path) == daemon.rehearsed_program_identity_
+            ? execute_program(*handover, arguments)
+            : fmt::format("cannot execute {}: the file has changed since its rehearsal; restart again",
+                          handover->program_path.string());
   }
   return {};
 }

@@ -97,6 +97,7 @@ class Daemon : private ApiBackend {
   std::optional<RecordService> records_{std::in_place, loop_, host_, config_, log_};
   bool is_stopping_ = false;
   std::filesystem::path program_path_ = get_program_path();
+  std::string rehearsed_program_identity_;  // See read_file_identity.
   bool is_rehearsing_ = false;
   ApiPhase api_phase_ = ApiPhase::kServing;
   TimePoint api_phase_end_;

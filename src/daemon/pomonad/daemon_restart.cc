@@ -27,6 +27,7 @@ void Daemon::begin_restart(ReplyHandler handle_reply) {
     return;
   }
   is_rehearsing_ = true;
+  rehearsed_program_identity_ = read_file_identity(program_path_);
   const auto rehearsal =
       std::make_shared<const Rehearsal>(program_path_, config_file_, [this] { return export_handover(); });
   file_reader_.submit_job([this, rehearsal, file = config_file_, running = configuration_,

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "core/wire/handover.pb.h"
 #include "daemon/pomonad/crash_fallback.h"
@@ -105,6 +106,14 @@ ProcessHandover read_handover(int descriptor) {
 std::filesystem::path get_program_path() {
   // NOLINTNEXTLINE(performance-no-int-to-ptr): the value is an address.
   return std::filesystem::absolute(reinterpret_cast<const char*>(getauxval(AT_EXECFN)));
+}
+
+std::string read_file_identity(const std::filesystem::path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) != 0
+             ? ""
+             : fmt::format("{} {} {} {} {}", status.st_dev, status.st_ino, status.st_size,
+                           status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
 }
 
 // NOLINTBEGIN(concurrency-mt-unsafe): no other thread reads the environment.

@@ -35,6 +35,9 @@ struct ProcessHandover {
 // The path by which this process was started. Unlike /proc/self/exe, it keeps its symbolic links.
 std::filesystem::path get_program_path();
 
+// Changes whenever the file at `path` is replaced or rewritten. It is empty if there is none.
+std::string read_file_identity(const std::filesystem::path& path);
+
 FileDescriptor create_memory_file();
 // Leaves `descriptor` at its start. Returns false and sets errno on a failure.
 bool write_handover(const ProcessHandover& handover, int descriptor);
