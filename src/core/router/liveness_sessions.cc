@@ -9,14 +9,17 @@ LivenessChannel& LivenessSessions::enable_thread() {
 }
 
 void LivenessSessions::update_link(LinkId link) {
-  Adjacency& adjacency = *adjacencies_.find_adjacency(link);
-  if (!has_thread_ || adjacency.get_protocol_version() < wire::PROTOCOL_VERSION_0_4) {
+  Adjacency* adjacency = adjacencies_.find_adjacency(link);
+  if (!has_thread_ || adjacency == nullptr || !adjacency->is_up() ||
+      adjacency->get_protocol_version() < wire::PROTOCOL_VERSION_0_4) {
     return;
   }
-  if (adjacency.get_liveness_session() == LivenessSessionId{}) {
-    open_session(adjacency);
+  if (adjacency->get_liveness_session() == LivenessSessionId{}) {
+    open_session(*adjacency);
   }
-  exchange_state(adjacency, *sessions_.at(link));
+  // The table learns of an adjacency only with its change, which may have been pending at the first call.
+  evidence_.set_session(link, adjacency->get_liveness_session());
+  exchange_state(*adjacency, *sessions_.at(link));
 }
 
 void LivenessSessions::open_session(Adjacency& adjacency) {

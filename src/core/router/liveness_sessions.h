@@ -16,7 +16,7 @@ class LivenessSessions {
 
   // No link has a session before this call.
   LivenessChannel& enable_thread();
-  // Precedes the handling and the sending of signaling and ages on `link`, whose adjacency is up.
+  // Precedes the handling and the sending of signaling and ages on `link`. It ignores a link that is not up.
   void update_link(LinkId link);
   // Also closes the sessions whose connections have ended.
   void update_links();

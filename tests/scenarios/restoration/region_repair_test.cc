@@ -54,6 +54,32 @@ class RegionRepairs : public Scenario {
   }
 };
 
+// The parameter is the time from the region's loss until the restart of r02, in ms.
+class ReconnectionAtRegionLoss : public RegionRepairs, public testing::WithParamInterface<int> {};
+
+// When r12 learns of the region, its record still has the link to r02, whose next connection is damped.
+TEST_P(ReconnectionAtRegionLoss, ThreadRelaysTheEvidenceOfTheNewConnection) {
+  cut_link("r02_r12");
+  repair_link("r02_r12");
+  run_for(2s);
+  add_tunnel("r12/old", {.tail_end = "r02", .bandwidth_mbps = 10});
+  apply_to_region<PauseRouterAction>();
+  run_for(GetParam() * 1ms);
+  restart_router("r02");
+  run_for(3s);
+
+  add_tunnel("r02/new", {.tail_end = "r12", .bandwidth_mbps = 10});
+  ASSERT_THAT(get_path("r02/new"), testing::ElementsAre("r02_r12"));
+  run_for(1s);
+  get_simulator().stall_loop("r12", LoopStall::kWaitsForCore, 3s);  // So it answers no request for ages.
+  run_for(4s);
+
+  EXPECT_EQ(get_down_count("r02/new"), 0);
+  apply_to_region<ResumeRouterAction>();
+}
+
+INSTANTIATE_TEST_SUITE_P(RestartTimes, ReconnectionAtRegionLoss, testing::Range(600, 800, 40));
+
 TEST_F(RegionRepairs, LspsWithBothEndsNeedNoHeadEnd) {
   for (int row = 2; is_in_region(row); ++row) {
     add_tunnel(get_router(row, 0) + "/through", {.tail_end = get_router(row, 7), .bandwidth_mbps = 10});
