@@ -13,8 +13,8 @@ namespace {
 
 // The routers of one failure bound its time by their last keepalives, which are this far apart.
 constexpr Duration kMaxStartGap = std::chrono::milliseconds(300);
-// A head-end dates its own failure by its last heartbeat, and so by up to this much earlier than the others.
-constexpr Duration kMaxHeadEndLead = std::chrono::seconds(5);
+// A head-end may date its own failure by its heartbeats, and so differ from the others by this much.
+constexpr Duration kMaxHeadEndOffset = std::chrono::milliseconds(5500);
 constexpr std::size_t kMaxCurvePointCount = 64;
 
 // Expired evidence is usually the first notice of a failed link.
@@ -134,7 +134,7 @@ Json FailureSummarizer::Failure::summarize_outages() const {
 }
 
 void FailureSummarizer::add_outage(OutageView outage) {
-  finish_failures_before(outage.start - kMaxHeadEndLead - (2 * kFailureReportDeadline));
+  finish_failures_before(outage.start - kMaxHeadEndOffset - (2 * kFailureReportDeadline));
   auto failure = std::find_if(failures_.rbegin(), failures_.rend(),
                               [&](const Failure& candidate) { return candidate.is_joinable(outage); });
   if (failure == failures_.rend()) {
@@ -144,21 +144,29 @@ void FailureSummarizer::add_outage(OutageView outage) {
   failure->add_outage(std::move(outage));
 }
 
+// A dead router's own tunnels belong to the nearest failure of that router which other head-ends have seen.
+void FailureSummarizer::move_own_outages(Failure& own, const std::function<bool(const Failure&)>& is_final) {
+  for (OutageView& outage : std::exchange(own.outages, {})) {
+    const auto measure_offset = [&](const Failure& other) {
+      return other.routers.contains(outage.head_end) ? std::chrono::abs(other.start - outage.start)
+                                                     : Duration::max();
+    };
+    Failure& nearest = *std::ranges::min_element(failures_, {}, measure_offset);
+    (measure_offset(nearest) <= kMaxHeadEndOffset && is_final(nearest) ? nearest : own)
+        .outages.push_back(std::move(outage));
+  }
+}
+
 void FailureSummarizer::finish_failures_before(UnixTime time) {
-  while (!failures_.empty() && failures_.front().start < time) {
-    Failure failure = std::move(failures_.front());
-    failures_.pop_front();
-    if (failure.cause == "head_end_down") {
-      // A dead router's own tunnels belong to the failure that the other head-ends have seen.
-      for (OutageView& outage : std::exchange(failure.outages, {})) {
-        const auto seen = std::ranges::find_if(failures_, [&](const Failure& other) {
-          return other.routers.contains(outage.head_end) && other.start - outage.start <= kMaxHeadEndLead;
-        });
-        (seen == failures_.end() ? failure : *seen).outages.push_back(std::move(outage));
+  for (; !failures_.empty() && failures_.front().start < time; failures_.pop_front()) {
+    Failure& oldest = failures_.front();
+    for (Failure& own : failures_) {
+      if (own.cause == "head_end_down" && (&own == &oldest || !oldest.routers.empty())) {
+        move_own_outages(own, [&](const Failure& nearest) { return &own == &oldest || &nearest == &oldest; });
       }
     }
-    if (!failure.outages.empty()) {
-      handle_failure_(failure.summarize_outages());
+    if (!oldest.outages.empty()) {
+      handle_failure_(oldest.summarize_outages());
     }
   }
 }

@@ -44,6 +44,7 @@ class FailureSummarizer {
     std::vector<OutageView> outages;
   };
 
+  void move_own_outages(Failure& own, const std::function<bool(const Failure&)>& is_final);
   void finish_failures_before(UnixTime time);
 
   FailureHandler handle_failure_;

@@ -95,6 +95,19 @@ TEST(Failures, DeadRouterIsOneFailureWithItsOwnTunnelsAndBlamesNoSrlg) {
   EXPECT_EQ(failures[0]["p99_us"], 6'000'000);
 }
 
+TEST(Failures, OwnTunnelsThatAreDatedLaterBelongToTheNearestFailureOfTheirRouter) {
+  std::vector outages{make_link_outage(10s, 10'020ms, "ab", "duct"),
+                      make_outage(10'100ms, 12s, "head_end_down"),
+                      make_link_outage(13s, 13'020ms, "ab", "duct"), make_outage(17s, 20s, "head_end_down")};
+  outages[0].routers = outages[2].routers = {"a"};
+
+  const Json failures = summarize_failures(outages);
+
+  ASSERT_EQ(failures.size(), 2);
+  EXPECT_EQ(failures[0]["end_unix_us"], 12'000'000);
+  EXPECT_EQ(failures[1]["end_unix_us"], 20'000'000);
+}
+
 TEST(Failures, DeletedTunnelNeverReturns) {
   std::vector outages{make_outage(10s, 10'020ms), make_outage(10s, 20s)};
   outages[1].ends_with_deletion = true;
