@@ -16,9 +16,9 @@ class LinkLossLog {
   // The link has worked in both directions at or after `echo_time`. From `overdue_time` on, a keepalive was
   // missing, so a later loss of signal need not be the failure.
   void record_loss(LinkId link, TimePoint echo_time, TimePoint overdue_time, Instant now) {
-    const TimePoint failure_time = signal_loss_.first == link && signal_loss_.second < overdue_time
-                                       ? std::max(echo_time, signal_loss_.second)
-                                       : echo_time;
+    const bool has_lost_signal = signal_loss_.first == link && signal_loss_.second >= echo_time;
+    const TimePoint failure_time =
+        has_lost_signal && signal_loss_.second < overdue_time ? signal_loss_.second : echo_time;
     // Only a new loss drops the old ones, so that their expiry originates no record.
     std::erase_if(losses_, [&](const LinkLoss& loss) {
       return std::chrono::abs(now.wall - loss.detection_time) > kMinRetention;
@@ -26,7 +26,8 @@ class LinkLossLog {
     if (losses_.size() == kMaxLossCount) {
       losses_.erase(losses_.begin());
     }
-    losses_.push_back({link, now.wall - std::max(now.monotonic - failure_time, Duration{}), now.wall});
+    losses_.push_back({link, now.wall - std::max(now.monotonic - failure_time, Duration{}), now.wall,
+                       !has_lost_signal && now.monotonic < overdue_time && overdue_time != kNever});
   }
 
   [[nodiscard]] const std::vector<LinkLoss>& get_recent_losses() const { return losses_; }

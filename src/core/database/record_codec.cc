@@ -156,6 +156,7 @@ std::string encode_topology(const TopologyContent& content) {
     encoded.set_link(to_integer(loss.link));
     encoded.set_failure_unix_us(loss.failure_time.time_since_epoch().count());
     encoded.set_detection_delay_us((loss.detection_time - loss.failure_time).count());
+    encoded.set_is_abrupt(loss.is_abrupt);
   }
   if (message.ByteSizeLong() > kMaxTopologyRecordBytes) {
     message.clear_link_losses();

@@ -10,6 +10,9 @@ struct LinkLoss {
   LinkId link{};
   UnixTime failure_time;  // The earliest time at which the link may have failed.
   UnixTime detection_time;
+  // The connection has ended while its keepalives arrived. So the link has probably worked until the
+  // detection.
+  bool is_abrupt = false;
 };
 
 }  // namespace pomona

@@ -35,6 +35,12 @@ UnixInterval decode_loss_times(const wire::LinkLoss& loss) {
           failure_time + Duration(std::min<std::uint64_t>(loss.detection_delay_us(), kMaxMicroseconds))};
 }
 
+// Returns the time from which the link counts as down.
+UnixTime decode_down_time(const wire::LinkLoss& loss) {
+  const auto [failure_time, detection_time] = decode_loss_times(loss);
+  return loss.is_abrupt() ? detection_time : failure_time;
+}
+
 void add_failed_link(OutageUpdate& update, const wire::TopologyRecord& record, std::string_view link_name) {
   for (const wire::TopologyLink& link : record.links()) {
     if (link.name() == link_name) {
@@ -280,9 +286,8 @@ UnixTime OutageRecorder::find_last_activity_time(UnixInterval interval, RecordCa
   }
   for (const EdgeIndex edge : graph.get_node(ted_.get_own_node()).out_edges) {
     for (const wire::LinkLoss& loss : records.get_record(graph.get_edge(edge).to).link_losses()) {
-      if (const UnixTime time = decode_loss_times(loss).start;
-          LinkId{loss.link()} == graph.get_details(edge).link && time >= interval.start &&
-          time < interval.end) {
+      if (const UnixTime time = decode_down_time(loss); LinkId{loss.link()} == graph.get_details(edge).link &&
+                                                        time >= interval.start && time < interval.end) {
         last_time = std::max(last_time, time);
       }
     }
@@ -380,7 +385,7 @@ TimePoint OutageRecorder::split_unknown_time(PendingOutage& outage, RecordCache&
   const TimePoint unknown_start = find_unknown_start(outage, records);
   // A head-end that was paused detects the expiry of its evidence late.
   const TimePoint certain_start =
-      std::min({outage.link_failure_time, outage.detection_time, outage.evidence_time + kMaxEvidenceAge});
+      std::min({outage.link_down_time, outage.detection_time, outage.evidence_time + kMaxEvidenceAge});
   if (outage.is_suspected || outage.update.precedes_session || !is_failure_cause(outage.update.cause) ||
       certain_start <= outage.start) {
     return unknown_start;
@@ -406,6 +411,8 @@ bool OutageRecorder::match_losses(PendingOutage& outage, EdgeIndex edge, TimePoi
           convert_time(detection_time) >= earliest_detection) {
         outage.link_failure_time =
             std::min(outage.link_failure_time, convert_time(failure_time) - kWallClockTolerance);
+        outage.link_down_time =
+            std::min(outage.link_down_time, convert_time(decode_down_time(loss)) - kWallClockTolerance);
         outage.has_failed_link_report |= link == outage.failed_link;
         was_detected |= convert_time(detection_time) <= outage.detection_time;
         has_failed = true;

@@ -57,6 +57,7 @@ class OutageRecorder : HeadEndPart {
     TimePoint evidence_time;  // Every link of `route` has worked at or after it.
     TimePoint detection_time;
     TimePoint link_failure_time = kNever;  // The earliest of a link of `route`, once a record has told it.
+    TimePoint link_down_time = kNever;     // Later than that, if the link has probably worked for longer.
     TimePoint start;
     TimePoint end = kNever;
     bool has_failed_link_report = false;  // `link_failure_time` includes a loss of `failed_link`.

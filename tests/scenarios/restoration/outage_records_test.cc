@@ -84,7 +84,7 @@ TEST_F(OutageRecords, SilentCutStartsAtTheLastKeepaliveOfItsLink) {
 
   const OutageUpdate outage = get_only_outage();
   EXPECT_LE(outage.start, cut_time);
-  EXPECT_GE(outage.start, cut_time - 2 * Timers().keepalive_interval - 10ms);
+  EXPECT_GE(outage.start, cut_time - Timers().keepalive_interval - 10ms);
 }
 
 TEST_F(OutageRecords, TimeBeforeAFailureThatOnlyWrongClocksDateIsUnknown) {
@@ -387,7 +387,7 @@ TEST_F(OutageRecords, AgreeWith200RandomFaults) {
         tunnels, std::inserter(hit_tunnels, hit_tunnels.end()),
         [&](const std::string& tunnel) { return contains_element(get_path(tunnel), element); });
     const UnixTime fault_time = get_time();
-    const UnixTime earliest_start = fault_time - (kind == 0 ? 2ms : 450ms);
+    const UnixTime earliest_start = fault_time - (kind == 0 || kind == 3 ? 2ms : 220ms);
     kind < 3 ? cut_link(link, static_cast<CutMode>(kind))
              : apply_action(kind == 3 ? WorkloadAction(KillRouterAction{router}) : PauseRouterAction{router});
     run_for(5s);
@@ -399,7 +399,11 @@ TEST_F(OutageRecords, AgreeWith200RandomFaults) {
            std::span(outages).subspan(std::exchange(seen_counts[head_end], outages.size()))) {
         const std::string tunnel = fmt::format("{}/{}", head_end, outage.name);
         EXPECT_TRUE(recorded_tunnels.insert(tunnel).second) << tunnel;
-        EXPECT_LE(outage.start, fault_time) << tunnel;
+        // The time until a neighbor notices a dead router's closed connection is unknown.
+        const auto unknown = std::ranges::find(unknown_periods, outage.start, &UnverifiedPeriod::end);
+        EXPECT_LE(kind == 3 && unknown != unknown_periods.end() ? unknown->start : outage.start, fault_time)
+            << tunnel;
+        EXPECT_LE(outage.start, fault_time + 10ms) << tunnel;
         EXPECT_GE(outage.start, earliest_start) << tunnel;
         EXPECT_EQ(outage.end, find_next_up_time(get_tunnel(tunnel).history, fault_time)) << tunnel;
       }
