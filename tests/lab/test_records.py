@@ -4,10 +4,12 @@ import csv
 import http.client
 import io
 import json
+import re
 import sqlite3
 import subprocess
 import time
 import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -257,11 +259,12 @@ def test_changes_name_the_token_and_both_values(lab, tmp_path):
     assert "bandwidth_mbps: 1G -> 2G" in lab.run("changes", "--user", "night-shift").stdout
 
 
-def test_concurrent_queries_of_changes_stay_within_the_memory_limit(ring):
-    """A list of 12,000 changes holds about 10 MB of the 16 MiB, until its client has read it."""
-    for version in range(12):
-        tunnels = [{"name": f"t{index}", "tail_end": "r1", "bandwidth_mbps": 1, "description": str(version)}
-                   for index in range(1000)]
+def test_concurrent_queries_of_changes_stay_within_the_memory_limit(create_lab):
+    """A list of 24,000 such changes holds about 10 MB of the 16 MiB, until its client has read it."""
+    ring = create_lab(make_ring(), "--set", "limits.max_change_bytes=16000000")
+    for version in range(24):
+        tunnels = [{"name": f"t{index}", "tail_end": "r1", "bandwidth_mbps": 1,
+                    "description": f"{version:200}"} for index in range(1000)]
         wait_until(lambda: ring.call_api("r0", "POST", "/v1/tunnel-batches", {"tunnels": tunnels})[0] == 200)
     headers = {"Authorization": f"Bearer {ring.read_inventory()['token']}"}
     address = ring.get_router("r0")["api"].removeprefix("http://")
@@ -322,6 +325,54 @@ def test_a_long_list_of_outages_needs_little_memory(lab):
                "outages", "r0/t"]
     assert subprocess.check_output([*command, "--csv"]).count(b"\n") == row_count + 1
     assert len(json.loads(subprocess.check_output([*command, "--json"]))["outages"]) == row_count
+
+
+def measure_query_memory_mib(lab, path):
+    """Return the answer of r0 to `path`, and by how much the query has raised its peak memory."""
+    process = Path("/proc", str(lab.get_router("r0")["pid"]))
+
+    def read_peak_mib():
+        return int(re.search(r"VmHWM:\s*(\d+)", (process / "status").read_text())[1]) / 1024
+
+    first_peak_mib = read_peak_mib()
+    status, document = lab.call_api("r0", "GET", path)
+    assert status == 200
+    return document, read_peak_mib() - first_peak_mib
+
+
+def test_a_query_of_many_changes_needs_little_more_memory_than_their_records(create_lab):
+    lab = create_lab(make_ring(capacity_mbps=100_000), "--set", "limits.max_change_bytes=16000000")
+    for version in range(20):
+        tunnels = [{"name": f"t{index}", "tail_end": "r1", "bandwidth_mbps": 1, "description": str(version)}
+                   for index in range(2000)]
+        assert lab.call_api("r0", "POST", "/v1/tunnel-batches", {"tunnels": tunnels})[0] == 200
+    document, memory_mib = measure_query_memory_mib(lab, "/v1/changes")
+    assert len(document["changes"]) > 30_000 and memory_mib < 15
+    assert lab.fetch("r0", "changes?limit=25")["changes"] == document["changes"][-25:]
+
+
+def test_a_report_of_many_deleted_tunnels_is_sent_in_pages(lab):
+    row_count = 200_000
+    list_outages(lab)
+    lab.run("lab", "kill", "r0")
+    with contextlib.closing(sqlite3.connect(get_data_directory(lab, "r0") / "outages.db")) as file:
+        first_us = read_time_us() - 10**9
+        file.execute("UPDATE progress SET complete_since = ?", (first_us,))
+        file.executemany("INSERT INTO tunnels VALUES (NULL, ?1, x'', ?2, ?2 + 1000)",
+                         ((b"old%d" % index, first_us) for index in range(row_count)))
+        file.execute("INSERT INTO outages (name, start, end, srlgs) VALUES (?1, ?2, ?2 + 5, ?3)",
+                     (b"old5", first_us, b"duct"))
+        file.commit()
+    lab.run("lab", "start", "r0")
+    lab.wait_until_ready("r0")
+    wait_until(lambda: lab.call_api("r0", "GET", "/v1/outages")[0] == 200)
+    path = f"/v1/availability?from_unix_us=0&to_unix_us={first_us + 1000}"
+    report, memory_mib = measure_query_memory_mib(lab, path)
+    assert len({row["name"] for row in report["tunnels"]}) == len(report["tunnels"]) == row_count
+    assert memory_mib < 40
+    report = lab.call_api("r0", "GET", path + "&srlg=duct")[1]
+    assert [(row["name"], row["downtime_us"]) for row in report["tunnels"]] == [("old5", 5)]
+    assert report["unlisted_service_ms"] == row_count - 1
 
 
 def test_a_report_names_a_retired_router(lab, tmp_path):

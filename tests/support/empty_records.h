@@ -15,7 +15,7 @@ struct EmptyRecords : RecordBackend {
     handle_result({});
   }
   void query_changes(RecordQuery /*query*/, RecordClient /*client*/,
-                     Handler<ChangeList> handle_result) override {
+                     Handler<ChangeSelection> handle_result) override {
     handle_result({});
   }
   std::vector<DrainView> describe_drains(const std::vector<Drain>& drains) override {

@@ -1,6 +1,8 @@
 // The records of the past that operators query: outages, availability and changes. See docs/records.md.
 #pragma once
 
+#include <functional>
+
 #include "core/model/requests.h"
 
 namespace pomona {
@@ -18,6 +20,7 @@ struct RecordQuery {
 };
 
 inline constexpr std::size_t kMaxOutagesPerPage = 10'000;
+inline constexpr std::size_t kMaxPeriodsPerPage = 25'000;  // Of tunnels, in a page of an availability report.
 
 struct OutageView {
   std::int64_t id = 0;  // Unique in the head-end's outage file.
@@ -82,6 +85,9 @@ struct AvailabilityReport {
   // The sums of the tunnels that a query for a link or an SRLG does not list.
   std::int64_t unlisted_service_ms = 0;  // In microseconds, they could overflow.
   std::int64_t unlisted_unknown_ms = 0;
+  // A router reads a report in pages, and sends it as one document without these two.
+  std::string next_cursor;
+  UnixTime time;  // The present.
 };
 
 enum class ChangeAction : std::uint8_t { kCreate, kUpdate, kDelete, kDrain, kUndrain };
@@ -107,6 +113,14 @@ struct ChangeView {
 struct ChangeList {
   std::vector<ChangeView> changes;  // In the order of their commits.
   // Set if the size limit has dropped earlier changes, which the query would have covered.
+  std::optional<UnixTime> complete_since;
+};
+
+// A ChangeList that is still encoded, and so a tenth of the size.
+struct ChangeSelection {
+  std::size_t segment_count = 0;
+  std::function<std::vector<ChangeView>(std::size_t index)> decode_segment;  // No segment is empty.
+  std::size_t byte_count = 0;
   std::optional<UnixTime> complete_since;
 };
 

@@ -34,8 +34,15 @@ ChangeView make_change_view(const std::string& router, const wire::SavedChange& 
 }
 
 bool concerns_customer(const ChangeView& change, const std::string& customer) {
-  return customer.empty() || (change.before && matches_customer(customer, change.before->customer)) ||
+  return (change.before && matches_customer(customer, change.before->customer)) ||
          (change.after && matches_customer(customer, change.after->customer));
+}
+
+bool is_selected(const wire::SavedChange& change, const RecordQuery& query) {
+  const UnixTime time = get_change_time(change);
+  return time >= query.from && time < query.to &&
+         (query.name.empty() || (query.name == change.name() && change.drain_kind().empty())) &&
+         (query.customer.empty() || concerns_customer(make_change_view("", change), query.customer));
 }
 
 std::vector<wire::SavedChange> decode_changes(const ChangeSegments& saved) {
@@ -92,30 +99,36 @@ void remove_clock_steps(std::span<ChangeTime> times, const OutageBatch& batch) {
 
 }  // namespace
 
-ChangeList select_changes(const std::string& router, const ChangeSegments& saved, const RecordQuery& query) {
-  ChangeList list;
-  bool follows_dropped_changes = saved.has_dropped_segments;
+ChangeSelection select_changes(const std::string& router, ChangeSegments saved, const RecordQuery& query) {
+  ChangeSelection selection;
   wire::SavedChanges segment;
-  for (const std::string& bytes : saved.segments) {
-    segment.ParseFromString(bytes);
-    for (const wire::SavedChange& change : segment.changes()) {
-      const UnixTime time = get_change_time(change);
-      if (std::exchange(follows_dropped_changes, false) && query.from <= time) {
-        list.complete_since = time;
-      }
-      if (time < query.from || time >= query.to ||
-          (!query.name.empty() && (query.name != change.name() || !change.drain_kind().empty()))) {
-        continue;
-      }
-      if (ChangeView view = make_change_view(router, change); concerns_customer(view, query.customer)) {
-        list.changes.push_back(std::move(view));
+  if (saved.has_dropped_segments && segment.ParseFromString(saved.segments.front()) &&
+      !segment.changes().empty() && query.from <= get_change_time(segment.changes(0))) {
+    selection.complete_since = get_change_time(segment.changes(0));
+  }
+  std::size_t remaining_count = query.limit == 0 ? SIZE_MAX : query.limit;
+  for (std::string& bytes : saved.segments | std::views::reverse) {
+    segment.ParseFromString(remaining_count > 0 ? bytes : "");
+    for (int index = segment.changes_size() - 1; index >= 0; --index) {
+      if (remaining_count > 0 && is_selected(segment.changes(index), query)) {
+        --remaining_count;
+      } else {
+        segment.mutable_changes()->DeleteSubrange(index, 1);
       }
     }
+    std::string selected_bytes = segment.changes().empty() ? "" : segment.SerializeAsString();
+    bytes.swap(selected_bytes);
+    selection.byte_count += bytes.size();
   }
-  if (query.limit != 0 && list.changes.size() > query.limit) {
-    list.changes.erase(list.changes.begin(), list.changes.end() - static_cast<std::ptrdiff_t>(query.limit));
-  }
-  return list;
+  std::erase(saved.segments, "");
+  selection.segment_count = saved.segments.size();
+  selection.decode_segment = [router, segments = std::move(saved.segments)](std::size_t index) {
+    std::vector<ChangeView> views;
+    std::ranges::transform(decode_changes({{segments[index]}}), std::back_inserter(views),
+                           std::bind_front(make_change_view, router));
+    return views;
+  };
+  return selection;
 }
 
 void add_saved_changes(OutageBatch& batch, const ChangeSegments& saved) {

@@ -7,7 +7,7 @@
 namespace pomona {
 
 // A query for a name or a customer selects no drains.
-ChangeList select_changes(const std::string& router, const ChangeSegments& saved, const RecordQuery& query);
+ChangeSelection select_changes(const std::string& router, ChangeSegments saved, const RecordQuery& query);
 
 // Adds what the earlier changes tell to the session that `batch` starts.
 void add_saved_changes(OutageBatch& batch, const ChangeSegments& saved);

@@ -18,11 +18,17 @@ class ListSource final : public BodySource {
   template <typename Element>
   void add_array(std::vector<Element> elements) {
     const std::size_t size = elements.size();
-    snapshot_bytes_ += count_owned_bytes(elements);
-    arrays_.push_back({std::exchange(trailing_text_, "]") + '[', size,
-                       [elements = std::move(elements)](std::string& text, std::size_t index) {
-                         append_json(text, elements[index]);
-                       }});
+    const std::size_t byte_count = count_owned_bytes(elements);
+    add_array(size, byte_count, [elements = std::move(elements)](std::string& text, std::size_t index) {
+      append_json(text, elements[index]);
+    });
+  }
+
+  // `append_element` owns `byte_count` bytes.
+  void add_array(std::size_t size, std::size_t byte_count,
+                 std::function<void(std::string&, std::size_t)> append_element) {
+    snapshot_bytes_ += byte_count;
+    arrays_.push_back({std::exchange(trailing_text_, "]") + '[', size, std::move(append_element)});
   }
 
   [[nodiscard]] std::size_t get_snapshot_bytes() const { return snapshot_bytes_; }

@@ -24,7 +24,8 @@ class RecordBackend {
   virtual void query_outages(RecordQuery query, RecordClient client, Handler<OutagePage> handle_result) = 0;
   virtual void query_availability(RecordQuery query, RecordClient client,
                                   Handler<AvailabilityReport> handle_result) = 0;
-  virtual void query_changes(RecordQuery query, RecordClient client, Handler<ChangeList> handle_result) = 0;
+  virtual void query_changes(RecordQuery query, RecordClient client,
+                             Handler<ChangeSelection> handle_result) = 0;
   virtual std::vector<DrainView> describe_drains(const std::vector<Drain>& drains) = 0;
 };
 

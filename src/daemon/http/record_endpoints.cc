@@ -1,5 +1,6 @@
 #include "daemon/http/record_endpoints.h"
 
+#include "daemon/http/availability_source.h"
 #include "daemon/http/list_source.h"
 
 namespace pomona {
@@ -35,41 +36,67 @@ RecordClient get_record_client(const Call& call) {
   return {call.request.access == Access::kAdmin, call.request.is_abandoned};
 }
 
-// The response is the JSON form of the result, whose large array `list` is its first field.
-template <typename Result, typename Element>
-RecordBackend::Handler<Result> make_record_handler(const Call& call, std::vector<Element> Result::* list) {
-  return [respond = call.respond, list](tl::expected<Result, CommandError> result) {
-    if (!result) {
-      respond(make_reply_response(tl::unexpected(result.error())));
-      return;
-    }
-    std::vector<Element> elements = std::exchange((*result).*list, {});
-    const std::string text = format_as_json(*result);
-    const std::size_t array_index = text.find("[]");
-    auto source = std::make_shared<ListSource>();
-    source->add_text(text.substr(0, array_index));
-    source->add_array(std::move(elements));
-    source->add_text(text.substr(array_index + std::size_t{2}) + '\n');
-    respond({.source = source, .snapshot_bytes = source->get_snapshot_bytes()});
+template <typename Result>
+RecordBackend::Handler<Result> make_record_handler(const Call& call,
+                                                   std::function<HttpResponse(Result)> make_response) {
+  return [respond = call.respond,
+          make_response = std::move(make_response)](tl::expected<Result, CommandError> result) {
+    respond(result ? make_response(std::move(*result)) : make_reply_response(tl::unexpected(result.error())));
   };
+}
+
+// `document` lacks the elements of its first array, which `array` supplies: see ListSource::add_array.
+template <typename... Arguments>
+HttpResponse make_record_response(const std::string& document, Arguments... array) {
+  const std::size_t array_index = document.find("[]");
+  auto source = std::make_shared<ListSource>();
+  source->add_text(document.substr(0, array_index));
+  source->add_array(std::move(array)...);
+  source->add_text(document.substr(array_index + std::size_t{2}) + '\n');
+  return {.source = source, .snapshot_bytes = source->get_snapshot_bytes()};
+}
+
+HttpResponse make_outages_response(OutagePage page) {
+  std::vector<OutageView> outages = std::exchange(page.outages, {});
+  return make_record_response(format_as_json(page), std::move(outages));
+}
+
+HttpResponse make_changes_response(ChangeSelection selection) {
+  return make_record_response(
+      format_as_json(ChangeList{.complete_since = selection.complete_since}), selection.segment_count,
+      selection.byte_count,
+      [decode_segment = std::move(selection.decode_segment)](std::string& text, std::size_t index) {
+        std::string_view separator;
+        for (const ChangeView& change : decode_segment(index)) {
+          text += std::exchange(separator, ",");
+          append_json(text, change);
+        }
+      });
 }
 
 }  // namespace
 
 void list_outages(const Call& call) {
-  call.services.backend.get_records().query_outages(parse_record_query(call), get_record_client(call),
-                                                    make_record_handler(call, &OutagePage::outages));
+  call.services.backend.get_records().query_outages(
+      parse_record_query(call), get_record_client(call),
+      make_record_handler<OutagePage>(call, make_outages_response));
 }
 
 void get_availability(const Call& call) {
-  call.services.backend.get_records().query_availability(
-      parse_record_query(call), get_record_client(call),
-      make_record_handler(call, &AvailabilityReport::tunnels));
+  RecordBackend& records = call.services.backend.get_records();
+  const RecordClient client = get_record_client(call);
+  RecordQuery query = parse_record_query(call);
+  query.cursor.clear();
+  records.query_availability(
+      query, client,
+      make_record_handler<AvailabilityReport>(
+          call, std::bind_front(make_availability_response, std::ref(records), query, client.is_admin)));
 }
 
 void list_changes(const Call& call) {
-  call.services.backend.get_records().query_changes(parse_record_query(call), get_record_client(call),
-                                                    make_record_handler(call, &ChangeList::changes));
+  call.services.backend.get_records().query_changes(
+      parse_record_query(call), get_record_client(call),
+      make_record_handler<ChangeSelection>(call, make_changes_response));
 }
 
 }  // namespace pomona

@@ -100,9 +100,10 @@ class OutageSnapshot {
     // Tunnels may have existed whose rows are lost, or were never written.
     UnixTime first_start =
         window_.start < lost_until_ || source_.write_failure ? UnixTime() : UnixTime::max();
-    visit_periods([&](std::string_view name, std::string_view customer, UnixInterval period) {
+    customer_names_.resize(query_.customer.empty() ? 0 : kNameFilterBitCount);
+    visit_periods({}, [&](std::string_view name, std::string_view /*customer*/, UnixInterval period) {
       if (!query_.customer.empty() && period.end >= window_.start && period.start < to_file_time(query_.to)) {
-        customer_periods_.emplace(name, CustomerPeriod{std::string(customer), period});
+        customer_names_[hash_tunnel_name(name)] = true;
       }
       page.has_tunnel = true;
       first_start = std::min(first_start, period.start);
@@ -123,9 +124,10 @@ class OutageSnapshot {
 
   AvailabilityReport read_report() {
     const bool selects_failures = !query_.link.empty() || !query_.srlg.empty();
-    IntervalsByName selected_outages = selects_failures ? read_selected_outages() : IntervalsByName();
+    const NameRange names = find_page_names();
+    IntervalsByName selected_outages = selects_failures ? read_selected_outages(names) : IntervalsByName();
     std::map<std::pair<std::string, std::string>, AvailabilityView> views;
-    visit_periods([&](std::string_view name, std::string_view customer, UnixInterval period) {
+    visit_periods(names, [&](std::string_view name, std::string_view customer, UnixInterval period) {
       const UnixInterval service = intersect_intervals(period, window_);
       if (service.start == service.end) {
         return;
@@ -147,7 +149,9 @@ class OutageSnapshot {
       }
     });
     AvailabilityReport report{.complete_since = to_wall_time(complete_since_),
-                              .former_neighbors = read_former_neighbors()};
+                              .former_neighbors = read_former_neighbors(),
+                              .next_cursor = names.last == NameRange().last ? "" : names.last,
+                              .time = source_.now};
     for (auto& [key, view] : views) {
       if (!selects_failures || view.outage_count > 0) {
         std::tie(view.name, view.customer) = key;
@@ -169,10 +173,30 @@ class OutageSnapshot {
  private:
   using IntervalsByName = std::map<std::string, std::vector<UnixInterval>>;
 
-  struct CustomerPeriod {
-    std::string customer;
-    UnixInterval period;
+  struct NameRange {
+    std::string previous;
+    std::string last = "\xff";  // Above every name.
+
+    bool operator==(const NameRange&) const = default;
   };
+
+  static constexpr std::size_t kNameFilterBitCount = std::size_t{1} << 20U;
+
+  static std::size_t hash_tunnel_name(std::string_view name) {
+    return std::hash<std::string_view>()(name) % kNameFilterBitCount;
+  }
+
+  // The cursor of a report is the last name of its previous page.
+  NameRange find_page_names() {
+    NameRange names{query_.cursor};
+    SqliteStatement row = connection_.prepare_statement(
+        "SELECT name FROM tunnels WHERE name > ? ORDER BY name LIMIT 1 OFFSET ?");
+    row.bind_parameters({names.previous, std::int64_t{kMaxPeriodsPerPage} - 1});
+    if (query_.name.empty() && row.read_next_row()) {
+      names.last = row.get_bytes(0);
+    }
+    return names;
+  }
 
   [[nodiscard]] UnixTime to_file_time(UnixTime wall) const {
     return wall > UnixTime::max() - lead_ ? UnixTime::max() : wall + lead_;
@@ -225,16 +249,22 @@ class OutageSnapshot {
   }
 
   // Returns the selected customer who had the tunnel during the part of `outage` in the queried time.
-  [[nodiscard]] std::optional<std::string_view> find_selected_customer(std::string_view name,
-                                                                       std::string_view first_customer,
-                                                                       UnixInterval outage) const {
+  std::optional<std::string_view> find_selected_customer(std::string_view name,
+                                                         std::string_view first_customer,
+                                                         UnixInterval outage) {
     if (query_.customer.empty() ||
         (outage.start >= window_.start && matches_customer(query_.customer, first_customer))) {
       return first_customer;
     }
-    for (auto [entry, end] = customer_periods_.equal_range(name); entry != end; ++entry) {
-      if (measure_overlap(intersect_intervals(outage, window_), entry->second.period) > Duration{}) {
-        return entry->second.customer;
+    if (!customer_names_[hash_tunnel_name(name)]) {
+      return std::nullopt;
+    }
+    const UnixInterval part = intersect_intervals(outage, window_);
+    for (later_periods_.bind_parameters({name, to_unix_us(part.start)});
+         later_periods_.read_next_row() && get_row_interval(later_periods_, 0).start < part.end;) {
+      if (measure_overlap(part, get_row_interval(later_periods_, 0)) > Duration{} &&
+          matches_customer(query_.customer, later_periods_.get_bytes(2))) {
+        return selected_customer_ = later_periods_.get_bytes(2);
       }
     }
     return std::nullopt;
@@ -266,12 +296,17 @@ class OutageSnapshot {
     return measure_union(std::move(intervals), service) - measure_union(std::move(other_intervals), service);
   }
 
-  // Those of the queried link and SRLG. The order of their ends is nearly that of the table's pages.
-  IntervalsByName read_selected_outages() {
+  // Those of the queried link and SRLG. For all names, the index by the end is faster, since its order is
+  // nearly that of the table's pages.
+  IntervalsByName read_selected_outages(const NameRange& names) {
     IntervalsByName outages;
-    SqliteStatement rows =
-        connection_.prepare_statement("SELECT name, start, end, links, srlgs FROM outages WHERE end > ?");
-    for (rows.bind_parameters({to_unix_us(window_.start)}); read_next_row(rows);) {
+    SqliteStatement rows = connection_.prepare_statement(
+        fmt::format("SELECT name, start, end, links, srlgs FROM outages INDEXED BY {} "
+                    "WHERE end > ? AND name > ? AND name <= ?",
+                    names == NameRange() ? "outages_by_end" : "outages_by_name")
+            .c_str());
+    for (rows.bind_parameters({to_unix_us(window_.start), names.previous, names.last});
+         read_next_row(rows);) {
       if (matches_failure(query_, rows, 3)) {
         outages[std::string(rows.get_bytes(0))].push_back(get_row_interval(rows, 1));
       }
@@ -280,11 +315,14 @@ class OutageSnapshot {
   }
 
   // Calls `visit(name, customer, period)` for each period of the selected tunnels, oldest first for each.
-  void visit_periods(const auto& visit) {
+  void visit_periods(const NameRange& names, const auto& visit) {
     SqliteStatement rows = connection_.prepare_statement(
-        query_.name.empty() ? "SELECT name, customer, start, end FROM tunnels WHERE ? IS NOT NULL"
-                            : "SELECT name, customer, start, end FROM tunnels WHERE name = ? ORDER BY end");
-    for (rows.bind_parameters({query_.name}); read_next_row(rows);) {
+        fmt::format(
+            "SELECT name, customer, start, end FROM tunnels WHERE name {} ? AND name <= ? ORDER BY name, end",
+            query_.name.empty() ? ">" : "=")
+            .c_str());
+    for (rows.bind_parameters({query_.name.empty() ? names.previous : query_.name, names.last});
+         read_next_row(rows);) {
       if (matches_customer(query_.customer, rows.get_bytes(1))) {
         visit(rows.get_bytes(0), rows.get_bytes(1), get_row_interval(rows, 2));
       }
@@ -367,15 +405,15 @@ class OutageSnapshot {
       connection_.prepare_statement("SELECT start, end FROM outages WHERE name = ? AND end > ? ORDER BY end");
   SqliteStatement unverified_periods_ =
       connection_.prepare_statement("SELECT start, end FROM unverified_periods WHERE name = ? AND start < ?");
-  SqliteStatement later_periods_ =
-      connection_.prepare_statement("SELECT start, end FROM tunnels WHERE name = ? AND end > ? ORDER BY end");
+  SqliteStatement later_periods_ = connection_.prepare_statement(
+      "SELECT start, end, customer FROM tunnels WHERE name = ? AND end > ? ORDER BY end");
   Duration lead_{};
   UnixTime complete_since_;
   UnixTime lost_until_;  // Rows that ended by then were deleted or lost.
   UnixInterval window_;
   std::vector<UnixInterval> unknown_periods_;  // Disjoint and in order.
-  std::multimap<std::string, CustomerPeriod, std::less<>>
-      customer_periods_;  // By name, for a query with a customer.
+  std::vector<bool> customer_names_;  // By hash: whether the queried customer may have had that name.
+  std::string selected_customer_;     // The last result of find_selected_customer.
 };
 
 template <typename Result>

@@ -23,7 +23,8 @@ struct OutageSource {
 
 // Selects the outages that overlap the queried time.
 tl::expected<OutagePage, CommandError> read_outages(const OutageSource& source, const RecordQuery& query);
-// With a link or an SRLG, it counts only their outages, and lists only the tunnels that had one.
+// Returns the page after `query.cursor`. With a link or an SRLG, it counts only their outages, and lists only
+// the tunnels that had one.
 tl::expected<AvailabilityReport, CommandError> read_availability(const OutageSource& source,
                                                                  const RecordQuery& query);
 

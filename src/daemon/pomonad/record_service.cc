@@ -307,14 +307,16 @@ void RecordService::query_availability(RecordQuery query, RecordClient client,
   submit_query(read_availability, std::move(query), std::move(client), std::move(handle_result));
 }
 
-void RecordService::query_changes(RecordQuery query, RecordClient client, Handler<ChangeList> handle_result) {
+void RecordService::query_changes(RecordQuery query, RecordClient client,
+                                  Handler<ChangeSelection> handle_result) {
   // A query copies all segments, so it does that only at its turn.
   const auto make_job = [this, query = std::move(query),
                          handle_result](const std::atomic<bool>& /*is_canceled*/) {
-    return [router = config_.settings.name,
-            saved = host_.run_query(std::mem_fn(&Router::get_change_segments)), query, handle_result] {
-      return bind_result(handle_result, saved.map([&](const ChangeSegments& segments) {
-        return select_changes(router, segments, query);
+    const auto saved = std::make_shared<tl::expected<ChangeSegments, CommandError>>(
+        host_.run_query(std::mem_fn(&Router::get_change_segments)));
+    return [router = config_.settings.name, saved, query, handle_result] {
+      return bind_result(handle_result, std::move(*saved).map([&](ChangeSegments segments) {
+        return select_changes(router, std::move(segments), query);
       }));
     };
   };

@@ -41,7 +41,7 @@ class RecordService final : public RecordBackend {
   void query_outages(RecordQuery query, RecordClient client, Handler<OutagePage> handle_result) override;
   void query_availability(RecordQuery query, RecordClient client,
                           Handler<AvailabilityReport> handle_result) override;
-  void query_changes(RecordQuery query, RecordClient client, Handler<ChangeList> handle_result) override;
+  void query_changes(RecordQuery query, RecordClient client, Handler<ChangeSelection> handle_result) override;
   std::vector<DrainView> describe_drains(const std::vector<Drain>& drains) override;
 
  private:

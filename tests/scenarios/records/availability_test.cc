@@ -15,8 +15,6 @@ namespace {
 
 constexpr Duration kSampleInterval = 50ms;
 constexpr Duration kTolerance = 200ms;
-// A silent cut is dated at the link's last keepalive.
-constexpr Duration kMaxSilentLead = 450ms;
 constexpr std::array kTunnelNames{"t0", "t1", "t2"};
 
 // A run of samples of one tunnel that agree.
@@ -130,7 +128,7 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
         if (state == State::kDown || state == State::kCrashed) {
           EXPECT_LE(reported_up, kTolerance);
         } else if (state == State::kUp) {
-          EXPECT_LE(read_view(name, customer, {time.start, time.end - kMaxSilentLead}).downtime, kTolerance);
+          EXPECT_LE(view.downtime, kTolerance);
           up_time += time.start > file_start_ ? time.end - time.start : 0s;
           reported_up_time += time.start > file_start_ ? reported_up : 0s;
         }
@@ -313,7 +311,7 @@ TEST_F(ChangeRecords, DrainThatIsRepeatedBeforeItsCommitIsRecordedOnce) {
 
   std::size_t change_count = 0;
   get_simulator().post_input("a", [&](Router& router) {
-    change_count = select_changes("a", router.get_change_segments().value(), {}).changes.size();
+    change_count = select_changes("a", router.get_change_segments().value(), {}).decode_segment(0).size();
   });
   run_for(1s);
   EXPECT_EQ(change_count, 1);
