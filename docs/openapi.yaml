@@ -657,7 +657,7 @@ paths:
     post:
       operationId: recoverRequestLog
       summary: Become ready without the replica quorum, from the newest state within reach
-      description: Acknowledged requests that only the missing replicas hold are lost.
+      description: Acknowledged requests that only the missing replicas hold are lost. A ready router only stops waiting for witnesses.
       requestBody: &dataLossConsent
         required: true
         content:

@@ -56,6 +56,7 @@ which also shows that its check can fail. Exploration stops after about 20 failu
 | No request is refused while a path had room | The same, and for 5 s after any fault or repair | Over a drained link, and while a link is removed, has less capacity or has other groups | 4 of 1,000 |
 | Constraints hold on each new path | While a link has other groups | The same: the checker knows only the topology's groups. The next audit checks every path | 5 of 1,000 |
 | A router is ready | If any replica is away | Without a majority. After a restart: without a caught-up majority or all replicas | 20 of 187 |
+| | | Or if it reaches none of its [witnesses](replica-set-witnesses.md), and lacks two routers besides its replicas | 10 of 1,500 |
 | The audit of tunnels | For all tunnels of a head-end whose write waits for a quorum | The surplus reservations of that write, and the path search for its diverse partners | |
 | A tunnel leaves a drain | For every tunnel that was ever in a diverse pair | For loose hops, whose search is bounded, and for uncommitted writes | |
 | No path is lost without a cause | For every cause but a link failure | For preemption and changed groups. Never for a move | |

@@ -1,7 +1,8 @@
 # Which starts need a census
 
 Three testers lost acknowledged writes of a router with one replica, after two fixes of the same wait. Each fix had added a case in which a start waits for topology
-records. None had said what the start must know. The rules are in [saved-requests.md](../docs/protocol/saved-requests.md#logs-with-one-replica).
+records. None had said what the start must know. The rules are in [saved-requests.md](../docs/protocol/saved-requests.md#former-replicas).
+This entry describes the census before [witnesses](replica-set-witnesses.md) replaced it in most starts, and ended its timeout.
 
 ## The safety argument
 
@@ -46,7 +47,7 @@ No rule does better beside dead routers. "Two of C run, and the third and two un
 | Option | Outcome |
 | --- | --- |
 | No timeout for any lost disk, or only if all three replicas agree | Built first. It breaks the tested promise that a router with a caught-up majority becomes ready: seeds 7, 137 and 9,000,304 of `sim explore` failed, each with three unreachable routers |
-| No timeout for two replicas, or if the best state names another set than C; else the connect timeout | Chosen. Three replicas keep that promise, and the rest is [an open bug](bugs/former_replicas_outvote_unreachable_successors.md) |
+| No timeout for two replicas, or if the best state names another set than C; else the connect timeout | Chosen. Three replicas keep that promise, and the rest was [a bug](bugs/former_replicas_outvote_unreachable_successors.md) |
 | Wait for all of C | It misses a pair that was replaced one at a time, and a dead replica would block the start |
 | The census on every disk | It would cover an old disk that agrees with the former replicas, but every start would depend on unrelated routers |
 

@@ -274,10 +274,8 @@ def test_operator_recovers_without_the_quorum(lab):
     assert "Saved tunnels: 1" in lab.run("router", "recover", HEAD_END, "--accept-data-loss").stdout
     assert save_drain(lab) == 503
 
-    # The first replacement cannot complete while the other dead replica is a member.
-    result = lab.run("--api-timeout", "2", "router", "replace-replica", HEAD_END, second, spares[0],
-                     expected_status=1)
-    assert third in result.stdout
+    lab.run("router", "replace-replica", HEAD_END, second, spares[0])
+    assert save_drain(lab) == 204
     lab.run("router", "replace-replica", HEAD_END, third, spares[1])
     assert save_drain(lab) == 204
     assert fetch_bandwidths(lab) == {"t1": 10}

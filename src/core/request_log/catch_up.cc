@@ -15,6 +15,7 @@ CatchUp::CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_
       own_copy_(own_copy),
       membership_(membership),
       fetcher_(context, own_copy),
+      witnesses_(settings, membership),
       network_id_(settings.network_id),
       generation_(settings.generation),
       only_neighbor_(find_only_neighbor(settings)),
@@ -27,10 +28,10 @@ void CatchUp::advance_rounds() {
   // A boot that ended in round 1 can leave a promise on a minority, which would refuse this epoch forever.
   if (((phase_ == Phase::kStoring || phase_ == Phase::kEstablished) &&
        std::ranges::any_of(get_sessions(), std::bind_front(&CatchUp::has_higher_promise, this))) ||
-      (phase_ == Phase::kEstablished &&
-       (!is_established() || own_copy_.get_header().network_id != get_network_id()))) {
+      (phase_ == Phase::kEstablished && is_epoch_outdated())) {
     restart_rounds();
   }
+  has_new_neighbors_ = has_new_neighbors_ && phase_ != Phase::kEstablished;
   if (phase_ == Phase::kPromising && !is_ready()) {
     update_connect_deadline();
     record_census_answers();
@@ -45,8 +46,24 @@ void CatchUp::advance_rounds() {
   }
 }
 
+bool CatchUp::is_epoch_outdated() const {
+  const LogHeader& header = own_copy_.get_header();
+  return own_copy_.get_withdrawal_epoch() == epoch_ || header.network_id != get_network_id() ||
+         (is_change_unconfirmed() && list_uninformed_witnesses().empty()) ||
+         // A removed neighbor must not stay a witness, since a change would wait for it.
+         (has_new_neighbors_ && header.witnesses.current != witnesses_.choose_witnesses());
+}
+
+void CatchUp::reconfigure(const RouterSettings& settings) {
+  network_id_ = settings.network_id;
+  has_new_neighbors_ |= witnesses_.set_neighbors(settings);
+}
+
 void CatchUp::begin_recovery() {
   if (is_ready()) {
+    if (is_change_unconfirmed()) {
+      witnesses_.waive_confirmation(own_copy_.get_header());
+    }
     return;
   }
   context_.raise_alarm("log_recovery_forced",
@@ -74,6 +91,28 @@ bool CatchUp::is_waiting_for_topology() const {
          (!own_copy_.get_stored_header().has_state() || header.replica_set_epoch != 0);
 }
 
+// A witness may have lost its disk together with the owner, so a lost disk prefers the census at first.
+bool CatchUp::needs_census() const {
+  return (needs_full_census() || needs_successor_census()) &&
+         (list_usable_witnesses().empty() || !witnesses_.has_read_witness(own_copy_.get_header()) ||
+          (is_disk_lost() && is_connecting()));
+}
+
+// The witnesses know only the changes that a read quorum of the state's own set may miss, so the start must
+// read that set. After an unconfirmed change, the former set may have continued. Several replicas trust an
+// intact disk that neither has happened.
+ReplicaNames CatchUp::list_usable_witnesses() const {
+  const LogHeader& staged = own_copy_.get_header();
+  const ReplicaNames& replicas = membership_.get_active_replicas();
+  const bool is_disk_trusted = replicas.size() > 1 && !is_disk_lost();
+  const bool has_read_set = subtract_names(staged.replicas, replicas).size() <=
+                            staged.replicas.size() - get_majority_count(staged.replicas.size());
+  return (has_read_set || (is_disk_trusted && staged.accepted_replicas == replicas)) &&
+                 (!is_change_unconfirmed() || is_disk_trusted)
+             ? staged.witnesses.current
+             : ReplicaNames();
+}
+
 // A set of one replica does not intersect its successor, and an unreachable replica never learns of its
 // removal. So neither that replica nor the own disk, which may be old, shows that no later set exists. Only a
 // read of all routers intersects every set.
@@ -84,18 +123,14 @@ bool CatchUp::needs_full_census() const {
                                      : own_copy_.get_header().replicas.size() == 1);
 }
 
-// An outdated configuration can name a read quorum of former replicas that have missed their removal, and a
-// lost disk does not refute it. At least two routers have replaced those, so a read of all routers but one
-// finds a successor. Three replicas that name their own set promise a start beside any number of dead
-// routers, so their census ends with the connect timeout.
+// An outdated configuration can name a read quorum of former replicas that have missed their removal, and an
+// old disk agrees with them. At least two routers have replaced those, so a read of all routers but one finds
+// a successor. A state without witnesses is of release 0.3.0, or of a network without other routers.
 bool CatchUp::needs_successor_census() const {
   const LogHeader& staged = own_copy_.get_header();
-  const bool is_disk_lost =
-      is_disk_outdated() || (!own_copy_.get_stored_header().has_state() && staged.position.index != 0);
   return mode_ == Mode::kStart && topology_knowledge_ < TopologyKnowledge::kAllButOne &&
-         get_sessions().size() > 1 && staged.has_state() && is_disk_lost &&
-         (is_connecting() || get_sessions().size() == 2 ||
-          !std::ranges::is_permutation(staged.replicas, membership_.get_configured_replicas()));
+         get_sessions().size() > 1 && staged.has_state() &&
+         (is_disk_lost() || !staged.witnesses.current.empty());
 }
 
 bool CatchUp::can_complete_census() const {
@@ -105,6 +140,11 @@ bool CatchUp::can_complete_census() const {
   return unread_routers_.adjacent.empty() ||
          (!needs_full_census() && unread_routers_.missing_record_count <= max_missing_count &&
           subtract_names(unread_routers_.all, membership_.get_active_replicas()).size() <= 1);
+}
+
+bool CatchUp::is_disk_lost() const {
+  return is_disk_outdated() ||
+         (!own_copy_.get_stored_header().has_state() && own_copy_.get_header().position.index != 0);
 }
 
 // A crash may leave the replicas ahead of the own disk, but not by a commit. A start stores its epoch last,
@@ -126,13 +166,14 @@ bool CatchUp::is_alone_with_replica() const {
          session.find_status()->has_only_links_to_owner;
 }
 
-// The answer of an only replica replaces its record, also after the configuration has dropped it.
+// The answer of a replica replaces its record, also after the configuration has dropped it.
 void CatchUp::record_census_answers() {
   for (const ReplicaSession& session : get_sessions()) {
     if (const ReplicaStatus* status = session.find_status();
         status != nullptr && !status->neighbors.empty()) {
       answered_neighbors_[session.get_name()] = status->neighbors;
-      if (status->header.has_state() && status->header.generation == generation_) {
+      if (get_sessions().size() == 1 && status->header.has_state() &&
+          status->header.generation == generation_) {
         add_advertised_replica(session.get_name(), status->header.position.epoch);
       }
     }
@@ -165,6 +206,7 @@ void CatchUp::restart_rounds() {
 ReadCopies CatchUp::read_copies() const {
   ReadCopies copies{.all = {{own_copy_.get_stored_header()}},
                     .advertised_replicas = advertised_replicas_,
+                    .witnessed_replicas = witnesses_.find_later_set(own_copy_.get_header()),
                     .clock_epoch = get_clock_epoch(context_.now.wall)};
   for (const ReplicaSession& session : get_sessions()) {
     if (const ReplicaStatus* status = session.find_status()) {
@@ -178,7 +220,7 @@ ReadCopies CatchUp::read_copies() const {
 
 void CatchUp::run_promise_round() {
   // No majority of an earlier replica set may stay caught up once this one stores a state.
-  if (mode_ == Mode::kRecovery || std::ranges::all_of(get_sessions(), &ReplicaSession::has_answered)) {
+  if (mode_ == Mode::kRecovery || membership_.has_all_answers()) {
     for (ReplicaSession& session : get_sessions()) {
       session.revoke_other_replica_set(membership_.get_active_replicas());
     }
@@ -204,6 +246,7 @@ void CatchUp::run_promise_round() {
     }
   }
   if (own_copy_.is_synced() && has_quorum(std::bind_front(&CatchUp::has_promised, this))) {
+    witnesses_.begin_epoch(own_copy_.get_header());
     membership_.handle_epoch_promised();
     last_store_epoch_ = epoch_;
     recovery_point_ = {};
@@ -219,7 +262,7 @@ bool CatchUp::has_read_quorum() const {
     });
   }
   // A committed entry is on three disks, so after the loss of two it is on the own disk or on some replica.
-  if (std::ranges::all_of(get_sessions(), &ReplicaSession::has_answered)) {
+  if (membership_.has_all_answers()) {
     return true;
   }
   // A replica that missed the new set's hello would still claim to be caught up under the old set.
@@ -297,11 +340,15 @@ void CatchUp::finish_store_round() {
       write_recovered_state();
     } else {
       own_copy_.write_state(make_state_header());
+      witnesses_.handle_epoch_stored();
     }
     phase_ = Phase::kWritingOwnCopy;
   } else if (phase_ == Phase::kWritingOwnCopy && own_copy_.is_synced()) {
-    own_copy_.commit_updates(own_copy_.get_header().position.index);
+    if (!is_ready() || !is_change_unconfirmed()) {
+      own_copy_.commit_updates(own_copy_.get_header().position.index);
+    }
     phase_ = Phase::kEstablished;
+    establishment_time_ = context_.now.monotonic;
     if (std::exchange(mode_, Mode::kReconfiguration) == Mode::kRecovery && !get_sessions().empty()) {
       restart_rounds();
     }
@@ -422,6 +469,7 @@ LogHeader CatchUp::make_state_header() const {
   header.format_version = kLogFormatVersion;
   header.network_id = get_network_id();
   header.generation = generation_;
+  header.witnesses = witnesses_.get_lists();
   record_lineage(header, own_copy_.get_header());
   return header;
 }
@@ -434,13 +482,16 @@ std::string CatchUp::describe_census_wait() const {
   const std::vector<std::string>& routers =
       needs_full_census() ? unread_routers_.adjacent : unread_routers_.all;
   const auto named = std::span(routers).first(std::min(routers.size(), kMaxNamedRouterCount));
+  const ReplicaNames witnesses = list_usable_witnesses();
   return fmt::format(
-      "waiting for routers {}{}, since {}; start them and repair their links, or run `pomona router recover "
+      "waiting for routers {}{}, since {}; start {} and repair their links, or run `pomona router recover "
       "--accept-data-loss`",
       fmt::join(named, ", "), named.size() < routers.size() ? " and others" : "",
-      needs_full_census()
-          ? "the log has one replica and a former replica may have the only copy"
-          : "the own disk is empty or old and they may have replaced the configured replicas");
+      needs_full_census() ? "the log has one replica and a former replica may have the only copy"
+      : is_disk_lost()    ? "the own disk is empty or old and they may have replaced the configured replicas"
+                          : "they may have replaced the configured replicas",
+      witnesses.empty() ? "them"
+                        : fmt::format("them, or one of the witnesses {},", fmt::join(witnesses, ", ")));
 }
 
 std::string CatchUp::describe_wait() const {

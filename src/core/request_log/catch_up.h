@@ -2,11 +2,11 @@
 // is old:
 //   1. Read the replicas, and have an epoch above everything read promised by a majority and the own disk.
 //   2. Have a majority store the best state read under that epoch, then write the own copy.
-// A ready owner repeats them with its own state, to change its replica set, to adopt a network_id or to pass
-// a higher promise.
+// A ready owner repeats them with its own state, to change its replica set, to adopt a network_id or other
+// witnesses, or to pass a higher promise.
 #pragma once
 
-#include "core/request_log/replica_membership.h"
+#include "core/request_log/owner_witnesses.h"
 #include "core/request_log/state_fetcher.h"
 #include "core/request_log/unread_routers.h"
 
@@ -27,8 +27,10 @@ class CatchUp {
   void advance_rounds();
   // Call this when the active replica set has changed. Requires !is_writing_own_copy().
   void restart_rounds();
-  void set_network_id(std::string network_id) { network_id_ = std::move(network_id); }
-  void begin_recovery();  // Does nothing if is_ready().
+  void reconfigure(const RouterSettings& settings);
+  // If is_ready(), it only ends the wait for witnesses.
+  void begin_recovery();
+  [[nodiscard]] OwnerWitnesses& get_witnesses() { return witnesses_; }
   // The topology record of `router` says that it holds a copy of this log.
   void add_advertised_replica(const std::string& router, std::uint64_t replica_set_epoch) {
     advertised_replicas_[router] = std::max(advertised_replicas_[router], replica_set_epoch);
@@ -53,15 +55,27 @@ class CatchUp {
   [[nodiscard]] bool is_ready() const { return mode_ == Mode::kReconfiguration; }
   // Whether appends may be written and committed.
   [[nodiscard]] bool is_established() const {
-    return phase_ == Phase::kEstablished && own_copy_.get_withdrawal_epoch() != epoch_;
+    return phase_ == Phase::kEstablished && own_copy_.get_withdrawal_epoch() != epoch_ &&
+           !is_change_unconfirmed();
   }
+  // Whether the own state has a replica set that its former witnesses must store before any commit.
+  [[nodiscard]] bool is_change_unconfirmed() const {
+    return !own_copy_.get_header().witnesses.former.empty();
+  }
+  // Returns the witnesses for which a ready owner has waited since get_establishment_time().
+  [[nodiscard]] ReplicaNames list_uninformed_witnesses() const {
+    return witnesses_.list_uninformed_witnesses(own_copy_.get_header());
+  }
+  [[nodiscard]] TimePoint get_establishment_time() const { return establishment_time_; }
   [[nodiscard]] bool is_writing_own_copy() const { return phase_ == Phase::kWritingOwnCopy; }
   // Whether a running router may not have been reached yet. Requires !is_ready().
   [[nodiscard]] bool is_connecting() const {
     return connect_deadline_ != kNever && context_.now.monotonic < connect_deadline_;
   }
   [[nodiscard]] bool is_waiting_for_topology() const;
-  [[nodiscard]] bool needs_census() const { return needs_full_census() || needs_successor_census(); }
+  [[nodiscard]] bool needs_census() const;
+  // Returns the routers of which one current topology record replaces the census. Requires needs_census().
+  [[nodiscard]] ReplicaNames list_usable_witnesses() const;
   // Whether a census needs none of the routers of set_unread_routers(). Requires needs_census().
   [[nodiscard]] bool can_complete_census() const;
   // Whether the staged state is the best one of a read quorum, although a census may still refute it.
@@ -114,12 +128,14 @@ class CatchUp {
   [[nodiscard]] bool needs_full_census() const;
   [[nodiscard]] bool needs_successor_census() const;
   // Whether the staged state shows that the own disk was empty, damaged or old at the start.
+  [[nodiscard]] bool is_disk_lost() const;
   [[nodiscard]] bool is_disk_outdated() const;
   // Whether the only replica is the only other router of the network.
   [[nodiscard]] bool is_alone_with_replica() const;
   void record_census_answers();
   void restart_connect_timeout();
   void update_connect_deadline();
+  [[nodiscard]] bool is_epoch_outdated() const;
   void run_promise_round();
   [[nodiscard]] bool has_read_quorum() const;
   [[nodiscard]] std::optional<std::string> find_blocking_error() const;
@@ -141,6 +157,7 @@ class CatchUp {
   OwnCopy& own_copy_;
   ReplicaMembership& membership_;
   StateFetcher fetcher_;
+  OwnerWitnesses witnesses_;
   std::string network_id_;
   std::uint64_t generation_;
   std::string only_neighbor_;
@@ -151,11 +168,13 @@ class CatchUp {
   std::optional<std::string> blocking_error_;  // Why round 1 stops although it has its read quorum.
   Duration connect_timeout_;                   // Covers a failing connection attempt, and the next ones.
   TimePoint connect_deadline_ = kNever;        // Of the start, or of a recovery. kNever once it has passed.
+  TimePoint establishment_time_;
   std::map<std::string, std::uint64_t> advertised_replicas_;
   std::map<std::string, ReplicaNames> answered_neighbors_;
   RecoveryPoint recovery_point_;  // Set from a recovery until a majority has promised an epoch.
   TopologyKnowledge topology_knowledge_;
   UnreadRouters unread_routers_;
+  bool has_new_neighbors_ = false;  // Since the witnesses were chosen.
   bool has_repaired_own_copy_ = false;
   bool was_disk_outdated_ = false;
   std::uint64_t promised_epoch_at_start_ = own_copy_.get_stored_header().promised_epoch;

@@ -35,6 +35,11 @@ void assign_known_fields(const LogHeader& header, wire::LogHeader& message) {
     ancestor.set_epoch(position.epoch);
     ancestor.set_index(position.index);
   }
+  const WitnessLists& witnesses = header.witnesses;
+  message.mutable_witnesses()->Assign(witnesses.current.begin(), witnesses.current.end());
+  message.mutable_former_witnesses()->Assign(witnesses.former.begin(), witnesses.former.end());
+  message.mutable_former_replicas()->Assign(witnesses.former_replicas.begin(),
+                                            witnesses.former_replicas.end());
   message.clear_holder();
 }
 
@@ -78,6 +83,11 @@ Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t p
       std::adjacent_find(replicas.begin(), replicas.end(), std::greater_equal()) != replicas.end()) {
     return tl::unexpected<std::string>("the replica set is not a sorted list of router names");
   }
+  for (const auto* names : {&message.witnesses(), &message.former_witnesses(), &message.former_replicas()}) {
+    if (!std::ranges::all_of(*names, is_valid_name)) {
+      return tl::unexpected<std::string>("a witness or a former replica has no router name");
+    }
+  }
   if (!message.network_id().empty() && !is_valid_name(message.network_id())) {
     return tl::unexpected<std::string>("network_id is not a name");
   }
@@ -105,6 +115,9 @@ Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t p
       .has_accepted_empty_set = message.has_accepted_empty_set(),
       .commit_index = std::min(message.commit_index(), message.index()),
       .ancestors = std::move(ancestors),
+      .witnesses = {{message.witnesses().begin(), message.witnesses().end()},
+                    {message.former_witnesses().begin(), message.former_witnesses().end()},
+                    {message.former_replicas().begin(), message.former_replicas().end()}},
       .unknown_fields = encode_unknown_fields(message)};
 }
 

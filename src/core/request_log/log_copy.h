@@ -26,6 +26,15 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+// Each list is sorted. See OwnerWitnesses.
+struct WitnessLists {
+  ReplicaNames current;
+  // No entry commits under the state until all of `former`, or all of `former_replicas`, know its replica
+  // set.
+  ReplicaNames former;
+  ReplicaNames former_replicas;
+};
+
 struct LogHeader {
   std::uint64_t promised_epoch = 0;  // At least `position.epoch`.
   LogPosition position;
@@ -43,7 +52,8 @@ struct LogHeader {
   bool has_accepted_empty_set = false;  // Stands for an empty `accepted_replicas`.
   std::uint64_t commit_index = 0;       // Every entry up to this index is committed. Later ones may be.
   std::vector<LogPosition> ancestors;   // The latest states without an origin that this state continues.
-  std::string unknown_fields;           // Those of a later release, encoded.
+  WitnessLists witnesses;
+  std::string unknown_fields;  // Those of a later release, encoded.
 
   [[nodiscard]] bool has_state() const { return position.epoch != 0; }
   // A copy that failed its verification has no state, but keeps its entries until a state replaces them.

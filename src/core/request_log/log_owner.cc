@@ -85,6 +85,14 @@ std::optional<CommandError> LogOwner::find_write_error() const {
                                       fmt::join(header.replicas, ", "),
                                       fmt::join(header.accepted_replicas, ", ")));
   }
+  if (const ReplicaNames witnesses = catch_up_.list_uninformed_witnesses();
+      !witnesses.empty() &&
+      catch_up_.get_establishment_time() + kMaxHeldWriteTime <= context_.now.monotonic) {
+    return make_not_ready(fmt::format(
+        "has changed its replicas, which the witnesses {} must store first; start them and repair their "
+        "links, or run `pomona router recover --accept-data-loss`",
+        fmt::join(witnesses, ", ")));
+  }
   if (own_copy_.get_uncommitted_count() + unwritten_updates_.size() >= kMaxUncommittedEntries) {
     return make_not_ready(
         fmt::format("has reached its limit of {} uncommitted entries", kMaxUncommittedEntries));
@@ -107,6 +115,7 @@ void LogOwner::handle_connected(const std::string& replica) {
   hello.set_generation(catch_up_.get_generation());
   hello.mutable_replicas()->Assign(replicas.begin(), replicas.end());
   hello.set_keeps_caught_up(true);
+  hello.set_accepts_progress(true);
   session->send_hello(hello);
 }
 
@@ -241,12 +250,13 @@ void LogOwner::fill_status(StatusView& status) const {
   status.counters[kRepairCounter] += catch_up_.has_repaired_own_copy() ? 1 : 0;
 }
 
-std::uint64_t LogOwner::get_replica_set_epoch() const {
-  return catch_up_.is_ready() ? own_copy_.get_header().replica_set_epoch : 0;
+std::uint64_t LogOwner::get_notice_epoch() const {
+  const LogHeader& header = own_copy_.get_header();
+  return catch_up_.is_ready() && header.replica_set_epoch != 0 ? header.position.epoch : 0;
 }
 
 void LogOwner::fill_notice(wire::ReplicaSetNotice& notice) const {
-  if (get_replica_set_epoch() == 0) {
+  if (get_notice_epoch() == 0) {
     return;
   }
   const LogHeader& header = own_copy_.get_header();
@@ -254,15 +264,22 @@ void LogOwner::fill_notice(wire::ReplicaSetNotice& notice) const {
   notice.set_generation(header.generation);
   notice.set_epoch(header.replica_set_epoch);
   notice.mutable_replicas()->Assign(header.replicas.begin(), header.replicas.end());
+  notice.set_origin_epoch(header.origin_epoch);
+  const auto& [current, former, former_replicas] = header.witnesses;
+  for (const ReplicaNames& names :
+       {current, subtract_names(former, current), subtract_names(former_replicas, header.replicas)}) {
+    notice.mutable_witnesses()->Add(names.begin(), names.end());
+  }
 }
 
-void LogOwner::handle_replica_set_notice(const std::string& router, std::string_view bytes) {
-  wire::ReplicaSetNotice notice;
-  if (catch_up_.is_ready() || !parse_frame(bytes, notice)) {
-    return;
+void LogOwner::handle_replica_set_notice(const std::string& router, const wire::ReplicaSetNotice& notice) {
+  for (const wire::WitnessedSet& set : notice.witnessed_sets()) {
+    if (set.owner() == name_ && set.generation() == catch_up_.get_generation()) {
+      catch_up_.get_witnesses().handle_witnessed_set(router, set);
+    }
   }
   for (const wire::HostedLog& log : notice.hosted_logs()) {
-    if (log.owner() == name_ && log.generation() == catch_up_.get_generation()) {
+    if (!catch_up_.is_ready() && log.owner() == name_ && log.generation() == catch_up_.get_generation()) {
       catch_up_.add_advertised_replica(router, log.replica_set_epoch());
     }
   }
@@ -352,7 +369,7 @@ bool LogOwner::store_accepted_replicas(const ReplicaNames& replicas) {
 }
 
 void LogOwner::reconfigure(const RouterSettings& settings) {
-  catch_up_.set_network_id(settings.network_id);
+  catch_up_.reconfigure(settings);
   membership_.set_configured_replicas(settings.replicas);
   store_accepted_replicas(settings.replicas);
   update_active_replicas();
@@ -365,7 +382,8 @@ void LogOwner::update_active_replicas() {
   }
   const auto is_writable = [this](const ReplicaSession& session) { return catch_up_.is_writable(session); };
   const auto is_available = [this](const ReplicaSession& session) { return catch_up_.is_available(session); };
-  if (catch_up_.is_ready() ? membership_.advance_change(is_writable, is_available)
+  if (catch_up_.is_ready() ? membership_.advance_change(is_writable, is_available,
+                                                        !own_copy_.get_header().witnesses.current.empty())
                            : membership_.activate_replicas(choose_catch_up_replicas())) {
     catch_up_.restart_rounds();
   }

@@ -40,9 +40,10 @@ class LogOwner {
   [[nodiscard]] ReplicaNames get_replica_names() const {
     return superseded_cause_ ? ReplicaNames() : membership_.list_dialed_replicas();
   }
-  [[nodiscard]] std::uint64_t get_replica_set_epoch() const;
+  // The epoch of the state that fill_notice() describes, or 0 if it adds nothing.
+  [[nodiscard]] std::uint64_t get_notice_epoch() const;
   void fill_notice(wire::ReplicaSetNotice& notice) const;
-  void handle_replica_set_notice(const std::string& router, std::string_view bytes);
+  void handle_replica_set_notice(const std::string& router, const wire::ReplicaSetNotice& notice);
   [[nodiscard]] std::optional<CommandError> find_reconfigure_error(
       const RouterSettings& settings, const std::optional<std::string>& storage_error) const;
   bool store_accepted_replicas(const ReplicaNames& replicas);

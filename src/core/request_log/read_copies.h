@@ -26,6 +26,8 @@ struct ReadCopies {
   std::vector<ReadCopy> all;  // The own copy, then the replicas that have answered, sorted by name.
   // The routers whose topology records say that they have a copy, with its replica_set_epoch.
   std::map<std::string, std::uint64_t> advertised_replicas;
+  // A replica set that a witness has stored, and that is later than the staged state.
+  std::optional<ReplicaNames> witnessed_replicas;
   std::uint64_t clock_epoch = 0;  // get_clock_epoch() at the time of the read.
 
   [[nodiscard]] const ReadCopy& get_own() const { return all.front(); }

@@ -142,6 +142,7 @@ Decoded<void> ReplicaHost::handle_hello(const Request& request, const wire::LogH
   request.hosted.reported_refusal.clear();
   request.connection.refusal.reset();
   request.connection.protocol_version = version;
+  request.connection.accepts_progress = hello.accepts_progress();
   return {};
 }
 
@@ -260,6 +261,7 @@ void ReplicaHost::defer_response(const Request& request, const wire::OwnerFrame&
   const LogHeader& header = request.hosted.copy.header;
   DeferredResponse& deferred = request.connection.deferred_responses.emplace_back();
   deferred.storage_sequence = is_storage_failing_ ? 0 : request.hosted.storage.get_last_sequence();
+  deferred.request_time = context_.now.monotonic;
   deferred.acknowledges_write = frame.has_append() || frame.state().has_header();
   deferred.frame.set_request_number(request.connection.request_count);
   if (request.connection.refusal) {
@@ -275,7 +277,7 @@ void ReplicaHost::defer_response(const Request& request, const wire::OwnerFrame&
                                            : wire::ReplicaStatus::STORAGE_WORKING);
     status.set_has_only_links_to_owner(neighbors_.size() == 1 && neighbors_.contains(request.owner));
     status.set_hosts_outages(true);
-    if (frame.hello().replicas_size() == 1) {
+    if (frame.has_hello()) {
       status.mutable_neighbors()->Assign(neighbors_.begin(), neighbors_.end());
     }
     if (const auto& write_time = request.hosted.write_time) {
@@ -303,16 +305,27 @@ void ReplicaHost::send_durable_responses(const std::string& owner, Connection& c
   }
 }
 
+// A response can wait for several syncs. The owner's timeout should expire only if the disk completes none.
+void ReplicaHost::report_disk_progress(const std::string& owner, const Connection& connection) {
+  constexpr Duration kMinReportedWait = std::chrono::milliseconds(250);
+  if (const auto& responses = connection.deferred_responses;
+      connection.accepts_progress && !responses.empty() &&
+      responses.front().request_time + kMinReportedWait <= context_.now.monotonic) {
+    wire::ReplicaFrame frame;
+    frame.set_request_number(responses.front().frame.request_number());
+    frame.set_has_disk_progress(true);
+    send_frame(owner, frame);
+  }
+}
+
 std::size_t ReplicaHost::send_frame(const std::string& owner, const wire::ReplicaFrame& frame) {
   context_.output.session_frames.push_back({{owner, name_}, frame.SerializeAsString()});
   return context_.output.session_frames.back().bytes.size();
 }
 
-void ReplicaHost::handle_replica_set_notice(const std::string& owner, std::string_view bytes) {
+void ReplicaHost::handle_replica_set_notice(const std::string& owner, const wire::ReplicaSetNotice& notice) {
   const auto hosted = copies_.find(owner);
-  wire::ReplicaSetNotice notice;
-  if (hosted == copies_.end() || !parse_frame(bytes, notice) ||
-      std::ranges::count(notice.replicas(), name_) > 0) {
+  if (hosted == copies_.end() || std::ranges::count(notice.replicas(), name_) > 0) {
     return;
   }
   const LogHeader& header = hosted->second.copy.header;
@@ -386,6 +399,7 @@ void ReplicaHost::handle_storage_synced(std::uint64_t sequence) {
   finish_erasures();
   for (auto& [owner, connection] : connections_) {
     send_durable_responses(owner, connection);
+    report_disk_progress(owner, connection);
   }
 }
 

@@ -24,7 +24,7 @@ class ReplicaHost {
   // On an error the caller closes the session.
   Decoded<void> handle_frame(const std::string& owner, std::string_view bytes);
   // If `owner` has removed this replica, replaces its copy by a header that names the new replica set.
-  void handle_replica_set_notice(const std::string& owner, std::string_view bytes);
+  void handle_replica_set_notice(const std::string& owner, const wire::ReplicaSetNotice& notice);
   // Adds the logs whose owners may depend on this replica although their configurations no longer name it.
   void fill_notice(wire::ReplicaSetNotice& notice) const;
   // Changes whenever the result of fill_notice() does.
@@ -50,6 +50,7 @@ class ReplicaHost {
 
   struct DeferredResponse {
     std::uint64_t storage_sequence = 0;
+    TimePoint request_time;
     bool acknowledges_write = false;
     wire::ReplicaFrame frame;
   };
@@ -58,6 +59,7 @@ class ReplicaHost {
     std::uint64_t request_count = 0;
     std::uint32_t protocol_version = 0;  // 0 until a hello is accepted.
     std::optional<wire::LogRefusal> refusal;
+    bool accepts_progress = false;
     bool has_state = false;
     StateReceiver receiver;
     std::optional<StateSender> sender;
@@ -86,6 +88,7 @@ class ReplicaHost {
 
   void defer_response(const Request& request, const wire::OwnerFrame& frame) const;
   void send_durable_responses(const std::string& owner, Connection& connection);
+  void report_disk_progress(const std::string& owner, const Connection& connection);
   // Returns the size of the frame.
   std::size_t send_frame(const std::string& owner, const wire::ReplicaFrame& frame);
   void finish_erasures();

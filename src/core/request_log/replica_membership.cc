@@ -53,17 +53,22 @@ bool ReplicaMembership::activate_replicas(const ReplicaNames& replicas) {
 }
 
 bool ReplicaMembership::advance_change(const SessionPredicate& is_writable,
-                                       const SessionPredicate& is_available) {
+                                       const SessionPredicate& is_available, bool has_witnesses) {
   if (const auto* switching = std::get_if<Switching>(&state_)) {
-    const bool can_continue = std::ranges::is_permutation(configured_, active_) &&
-                              std::ranges::all_of(get_active_sessions(), is_available);
+    const bool can_continue =
+        std::ranges::is_permutation(configured_, active_) &&
+        std::ranges::all_of(subtract_names(active_, switching->omitted),
+                            [&](const std::string& name) { return is_available(*find_session(name)); });
     return !can_continue && activate_replicas(ReplicaNames(switching->previous));
   }
   auto* probing = std::get_if<Probing>(&state_);
-  if (probing == nullptr || !probe_configured_replicas(*probing, is_writable)) {
+  if (probing == nullptr) {
     return false;
   }
-  Switching switching{.previous = active_};
+  Switching switching{active_, has_witnesses ? list_omissible_replicas(is_available) : ReplicaNames()};
+  if (!probe_replicas(subtract_names(configured_, switching.omitted), *probing, is_writable)) {
+    return false;
+  }
   activate_replicas(configured_);
   state_ = std::move(switching);
   return true;
@@ -79,15 +84,35 @@ void ReplicaMembership::reset_state() {
   state_ = std::ranges::is_permutation(configured_, active_) ? State(Stable{}) : Probing{};
 }
 
-bool ReplicaMembership::probe_configured_replicas(Probing& probing, const SessionPredicate& is_writable) {
-  const auto sessions = configured_ | std::views::transform([&](const auto& name) -> ReplicaSession& {
+bool ReplicaMembership::has_all_answers() const {
+  const auto* switching = std::get_if<Switching>(&state_);
+  return std::ranges::all_of(get_active_sessions(), [&](const ReplicaSession& session) {
+    return session.has_answered() ||
+           (switching != nullptr && contains_name(switching->omitted, session.get_name()));
+  });
+}
+
+// Returns none unless the change gains a quorum.
+ReplicaNames ReplicaMembership::list_omissible_replicas(const SessionPredicate& is_available) const {
+  ReplicaNames omitted = active_;
+  std::erase_if(omitted, [&](const std::string& name) { return is_available(*find_session(name)); });
+  const bool has_quorum = active_.size() - omitted.size() >= get_majority_count(active_.size());
+  std::erase_if(omitted, [&](const std::string& name) { return !contains_name(configured_, name); });
+  return has_quorum || configured_.size() - omitted.size() < get_majority_count(configured_.size())
+             ? ReplicaNames()
+             : omitted;
+}
+
+bool ReplicaMembership::probe_replicas(const ReplicaNames& replicas, Probing& probing,
+                                       const SessionPredicate& is_writable) {
+  const auto sessions = replicas | std::views::transform([&](const auto& name) -> ReplicaSession& {
                           return *find_session(name);
                         });
   if (!std::ranges::all_of(sessions, is_writable)) {
     probing = {};
     return false;
   }
-  if (!std::exchange(probing.has_sent_probes, true)) {
+  if (std::exchange(probing.probed, replicas) != replicas) {
     std::ranges::for_each(sessions, &ReplicaSession::send_probe);
   }
   return std::ranges::none_of(sessions, &ReplicaSession::has_unanswered_probe);
@@ -152,8 +177,8 @@ std::optional<std::string> ReplicaMembership::find_unsafe_change(const ReplicaNa
     return fmt::format("with the pending change it removes {}; complete or revert that change first",
                        fmt::join(leaving, ", "));
   }
-  // The new set needs an answer from every member. Replacing one of two unreachable replicas is still
-  // allowed, because writes have stopped already and the other one is replaced next.
+  // The new set needs an answer from every member, unless it restores the quorum. So one of two unreachable
+  // replicas may be replaced.
   ReplicaNames disconnected = configured_;
   std::erase_if(disconnected, is_name_available);
   if (!disconnected.empty() && (removed.empty() || !contains_name(disconnected, removed.front()))) {

@@ -1,5 +1,5 @@
 // The owner's replica sets and its sessions with their members. The *active* set commits. It differs from the
-// *configured* set until each configured replica has answered, so a change never costs the owner its quorum.
+// *configured* set until its replicas have answered, so a change never costs the owner its quorum.
 #pragma once
 
 #include <functional>
@@ -13,13 +13,14 @@ class ReplicaMembership {
  public:
   // The configured set is active.
   struct Stable {};
-  // Another set is active, until all configured replicas are writable and have answered a probe since then.
+  // Another set is active, until the configured replicas are writable and have answered a probe since then.
   struct Probing {
-    bool has_sent_probes = false;
+    ReplicaNames probed;
   };
   // The configured set is active, and in round 1 of catch-up. `previous` returns if that round fails.
   struct Switching {
     ReplicaNames previous;
+    ReplicaNames omitted;  // Unavailable members of both sets, which the change does not wait for.
   };
   using State = std::variant<Stable, Probing, Switching>;
   using SessionPredicate = std::function<bool(const ReplicaSession&)>;
@@ -30,13 +31,17 @@ class ReplicaMembership {
   void set_accepted_replicas(ReplicaNames replicas) { accepted_ = std::move(replicas); }
   // For an owner that is not ready. These two return whether the active set has changed.
   bool activate_replicas(const ReplicaNames& replicas);
-  // For a ready owner: goes from Probing to Switching, or back.
-  bool advance_change(const SessionPredicate& is_writable, const SessionPredicate& is_available);
+  // For a ready owner: goes from Probing to Switching, or back. With `has_witnesses`, a set without its
+  // quorum changes without its unavailable members.
+  bool advance_change(const SessionPredicate& is_writable, const SessionPredicate& is_available,
+                      bool has_witnesses = false);
   void handle_epoch_promised();
   void remove_unused_sessions();
 
   [[nodiscard]] const State& get_state() const { return state_; }
   [[nodiscard]] bool is_switching() const { return std::holds_alternative<Switching>(state_); }
+  // Whether each active replica has answered, or is omitted from a switch.
+  [[nodiscard]] bool has_all_answers() const;
   [[nodiscard]] const ReplicaNames& get_configured_replicas() const { return configured_; }
   [[nodiscard]] const ReplicaNames& get_accepted_replicas() const { return accepted_; }
   [[nodiscard]] const ReplicaNames& get_active_replicas() const { return active_; }  // Sorted.
@@ -58,7 +63,8 @@ class ReplicaMembership {
  private:
   void add_sessions(const ReplicaNames& replicas);
   void reset_state();
-  bool probe_configured_replicas(Probing& probing, const SessionPredicate& is_writable);
+  [[nodiscard]] ReplicaNames list_omissible_replicas(const SessionPredicate& is_available) const;
+  bool probe_replicas(const ReplicaNames& replicas, Probing& probing, const SessionPredicate& is_writable);
 
   Context& context_;
   std::string owner_;

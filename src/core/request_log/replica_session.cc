@@ -23,6 +23,8 @@ Decoded<void> ReplicaSession::handle_frame(std::string_view bytes, const LogCopy
     case wire::ReplicaFrame::kSyncedIndex:
     case wire::ReplicaFrame::kRefusal:
       return handle_completion(frame);
+    case wire::ReplicaFrame::kHasDiskProgress:
+      return {};
     case wire::ReplicaFrame::kSummary:
       return handle_summary(number, frame.summary());
     case wire::ReplicaFrame::kState:
@@ -84,12 +86,15 @@ Decoded<void> ReplicaSession::handle_status(const wire::ReplicaStatus& message, 
   return decode_header(message.header(), version).map([&](LogHeader header) {
     connection_->protocol_version = version;
     connection_->refusal.clear();
+    ReplicaNames neighbors = connection_->status
+                                 ? std::move(connection_->status->neighbors)
+                                 : ReplicaNames(message.neighbors().begin(), message.neighbors().end());
     connection_->status = {
         .header = std::move(header),
         .is_caught_up = message.synchronization() == wire::ReplicaStatus::SYNCHRONIZATION_CAUGHT_UP,
         .is_storage_failing = message.storage() != wire::ReplicaStatus::STORAGE_WORKING,
         .has_only_links_to_owner = message.has_only_links_to_owner(),
-        .neighbors = {message.neighbors().begin(), message.neighbors().end()}};
+        .neighbors = std::move(neighbors)};
     if (const std::uint64_t age_us = message.write_age_us(); age_us != 0 && age_us <= kMaxLogCounter) {
       connection_->status->earliest_write_time = send_time - Duration(age_us);
     }

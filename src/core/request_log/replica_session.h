@@ -32,7 +32,7 @@ struct ReplicaStatus {
   bool is_caught_up = false;  // Under `header.replicas`.
   bool is_storage_failing = false;
   bool has_only_links_to_owner = false;
-  ReplicaNames neighbors;  // Empty unless this status answers the hello to an only replica.
+  ReplicaNames neighbors;  // From the answer to the hello.
   // The replica acknowledged its last state or append at this time or later. TimePoint::min() if it is
   // unknown.
   TimePoint earliest_write_time = TimePoint::min();

@@ -4,6 +4,7 @@
 
 #include "core/request_log/log_owner.h"
 #include "core/request_log/replica_host.h"
+#include "core/request_log/witness_table.h"
 
 namespace pomona {
 namespace {
@@ -24,6 +25,7 @@ RequestLog::RequestLog(Context& context, const RouterSettings& settings, const S
     : context_(context),
       owner_(std::make_unique<LogOwner>(context, settings, stored_state)),
       replica_host_(std::make_unique<ReplicaHost>(context, settings, stored_state)),
+      witness_table_(std::make_unique<WitnessTable>(context, settings.name, stored_state)),
       storage_monitor_(context),
       stall_timeout_(settings.timers.request_timeout),
       is_replica_list_missing_(settings.is_replica_list_missing),
@@ -195,6 +197,7 @@ void RequestLog::handle_storage_synced(std::uint64_t sequence) {
   storage_monitor_.handle_storage_synced(sequence);
   owner_->handle_storage_synced(sequence);
   replica_host_->handle_storage_synced(sequence);
+  witness_table_->handle_storage_synced(sequence);
 }
 
 void RequestLog::handle_storage_failed(std::string_view message) {
@@ -210,16 +213,21 @@ std::string RequestLog::make_replica_set_notice() const {
   wire::ReplicaSetNotice notice;
   owner_->fill_notice(notice);
   replica_host_->fill_notice(notice);
+  witness_table_->fill_notice(notice);
   return notice.SerializeAsString();
 }
 
 NoticeVersion RequestLog::get_notice_version() const {
-  return {owner_->get_replica_set_epoch(), replica_host_->get_notice_version()};
+  return {owner_->get_notice_epoch(),
+          replica_host_->get_notice_version() + witness_table_->get_notice_version()};
 }
 
-void RequestLog::handle_replica_set_notice(const std::string& router, std::string_view notice) {
-  owner_->handle_replica_set_notice(router, notice);
-  replica_host_->handle_replica_set_notice(router, notice);
+void RequestLog::handle_replica_set_notice(const std::string& router, std::string_view bytes) {
+  if (wire::ReplicaSetNotice notice; parse_frame(bytes, notice)) {
+    owner_->handle_replica_set_notice(router, notice);
+    replica_host_->handle_replica_set_notice(router, notice);
+    witness_table_->handle_notice(router, notice);
+  }
 }
 
 bool RequestLog::is_waiting_for_topology() const {
@@ -240,6 +248,17 @@ const std::map<std::string, std::vector<std::string>>& RequestLog::get_answered_
 
 bool RequestLog::can_complete_census() const {
   return owner_->get_catch_up().can_complete_census();
+}
+
+std::vector<std::string> RequestLog::list_unread_witnesses() const {
+  CatchUp& catch_up = owner_->get_catch_up();
+  return catch_up.get_witnesses().has_read_witness(owner_->get_copy().get_header())
+             ? ReplicaNames()
+             : catch_up.list_usable_witnesses();
+}
+
+void RequestLog::handle_witness_read(const std::string& router) {
+  owner_->get_catch_up().get_witnesses().handle_record_read(router);
 }
 
 void RequestLog::set_unread_routers(UnreadRouters routers) {

@@ -21,6 +21,7 @@ class Handover;
 
 class LogOwner;
 class ReplicaHost;
+class WitnessTable;
 
 inline constexpr Duration kHintDelay = std::chrono::seconds(1);
 
@@ -89,21 +90,24 @@ class RequestLog {
   void handle_storage_failed(std::string_view message);
   [[nodiscard]] std::vector<std::string> get_replica_names() const;
 
-  // What the topology record must tell removed replicas, and owners that no longer name a needed replica.
-  // No session reaches them. Empty if there are none.
+  // What the topology record must tell removed replicas, witnesses, and owners that no longer name a needed
+  // replica. No session reaches them. Empty if there are none.
   [[nodiscard]] std::string make_replica_set_notice() const;
   // Changes whenever make_replica_set_notice() needs to be advertised again.
   [[nodiscard]] NoticeVersion get_notice_version() const;
-  void handle_replica_set_notice(const std::string& router, std::string_view notice);
+  void handle_replica_set_notice(const std::string& router, std::string_view bytes);
   // A start that finds no copy waits for handle_topology_loaded(), which follows the notices of all routers.
   [[nodiscard]] bool is_waiting_for_topology() const;
   void handle_topology_loaded();
-  // A start with one replica, or on a lost disk, waits for handle_census_completed(). That call requires
+  // A start whose replicas may be former ones waits for handle_census_completed(). That call requires
   // can_complete_census(), and must follow the notices which all reachable routers have had at some time
   // after this start.
   [[nodiscard]] bool needs_census() const;
   [[nodiscard]] bool can_complete_census() const;
-  // The neighbors of each only replica that has answered since this start. It needs no notice.
+  // Instead, it may call handle_witness_read() after such a notice of one of these routers.
+  [[nodiscard]] std::vector<std::string> list_unread_witnesses() const;
+  void handle_witness_read(const std::string& router);
+  // The neighbors of each replica that has answered since this start. It needs no notice.
   [[nodiscard]] const std::map<std::string, std::vector<std::string>>& get_answered_neighbors() const;
   void set_unread_routers(UnreadRouters routers);
   void handle_census_completed();
@@ -126,7 +130,8 @@ class RequestLog {
   void reconfigure(const RouterSettings& settings);
 
   // Catches up from the newest state among the own disk and the connected replicas, without a quorum, which
-  // may undo committed entries. is_ready() follows within a few slices. Does nothing if already ready.
+  // may undo committed entries. is_ready() follows within a few slices. A ready log only stops waiting
+  // for the witnesses of a change.
   void recover_accepting_data_loss();
   // Erases this replica's copy of the log of `owner`, unless that is connected. Replies once it is durable.
   void erase_hosted_copy(RequestId request, const std::string& owner);
@@ -149,6 +154,7 @@ class RequestLog {
   Context& context_;
   std::unique_ptr<LogOwner> owner_;
   std::unique_ptr<ReplicaHost> replica_host_;
+  std::unique_ptr<WitnessTable> witness_table_;
   StorageMonitor storage_monitor_;
   Duration stall_timeout_;
   bool is_replica_list_missing_;

@@ -47,7 +47,8 @@ void RequestLog::import_copies(const wire::Handover& handover) {
 }
 
 bool LogOwner::is_changing_replicas() const {
-  return !std::holds_alternative<ReplicaMembership::Stable>(membership_.get_state());
+  return !std::holds_alternative<ReplicaMembership::Stable>(membership_.get_state()) ||
+         catch_up_.is_change_unconfirmed();
 }
 
 bool LogOwner::is_settled() const {

@@ -171,6 +171,11 @@ std::string describe_missing_replicas(const ReplicaNames& names) {
                      fmt::join(names, ", "));
 }
 
+std::string describe_later_set(const ReplicaNames& replicas) {
+  return fmt::format("the configuration is outdated: the log has moved to the replicas {}",
+                     fmt::join(replicas, ", "));
+}
+
 // A committed entry is on the own disk and on a majority of the replica set of its state.
 std::optional<std::string> find_lost_quorum(const ReadCopies& copies, const LogHeader& selected,
                                             const ReplicaNames& replicas) {
@@ -217,6 +222,9 @@ std::optional<ReplicaNames> find_latest_replica_set(const ReadCopies& copies, co
   if (auto advertised = list_later_replicas(copies, selected); &latest == &selected && !advertised.empty()) {
     return advertised;
   }
+  if (&latest == &selected && copies.witnessed_replicas) {
+    return copies.witnessed_replicas;
+  }
   return latest.has_state() || latest.replica_set_epoch != 0 ? std::optional(latest.replicas) : std::nullopt;
 }
 
@@ -243,8 +251,7 @@ std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const Lo
                                               const ReplicaNames& replicas, const std::string& network_id) {
   if (const LogHeader& latest = find_latest_membership(copies, selected);
       latest.replica_set_epoch > selected.position.epoch) {
-    return fmt::format("the configuration is outdated: the log has moved to the replicas {}",
-                       fmt::join(latest.replicas, ", "));
+    return describe_later_set(latest.replicas);
   }
   if (auto risk = find_foreign_own_copy(copies, network_id)) {
     return risk;
@@ -255,7 +262,10 @@ std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const Lo
       return risk;
     }
   }
-  return find_lost_quorum(copies, selected, replicas);
+  if (auto risk = find_lost_quorum(copies, selected, replicas); risk || !copies.witnessed_replicas) {
+    return risk;
+  }
+  return describe_later_set(*copies.witnessed_replicas);
 }
 
 }  // namespace pomona

@@ -6,26 +6,49 @@ namespace pomona {
 // of them has run since this router's start, and that its record is the one in the database.
 void RecordCensus::advance_census() {
   constexpr Duration kCensusPollInterval = std::chrono::milliseconds(300);
+  const Graph& graph = link_state_.get_graph();
+  std::vector<std::string> reachable_witnesses;
+  if (log_.needs_census()) {
+    for (const std::string& witness : log_.list_unread_witnesses()) {
+      if (const NodeIndex node = graph.find_node(make_router_id(witness)); is_adjacent(node)) {
+        log_.handle_witness_read(witness);
+      } else if (link_state_.is_reachable(node)) {
+        reachable_witnesses.push_back(witness);
+      }
+    }
+  }
   if (!log_.needs_census()) {
     next_poll_time_ = kNever;
     return;
   }
-  if (const std::pair versions(link_state_.get_graph().get_versions(), log_.get_answered_neighbors().size());
+  if (const std::pair versions(graph.get_versions(), log_.get_answered_neighbors().size());
       input_versions_ != versions) {
     input_versions_ = versions;
     log_.set_unread_routers(find_unread_routers());
   }
   const TimePoint now = context_.now.monotonic;
-  if (!log_.can_complete_census()) {
+  if (!log_.can_complete_census() && reachable_witnesses.empty()) {
     next_poll_time_ = kNever;
   } else if (std::exchange(checked_result_count_, poll_.get_result_count()) != poll_.get_result_count() &&
              poll_.are_records_confirmed(start_time_)) {
     next_poll_time_ = kNever;
-    log_.handle_census_completed();
+    if (log_.can_complete_census()) {
+      log_.handle_census_completed();
+    } else {
+      log_.handle_witness_read(reachable_witnesses.front());
+    }
   } else if (next_poll_time_ == kNever || next_poll_time_ <= now) {
     next_poll_time_ = now + kCensusPollInterval;
     poll_.request_poll(now);
   }
+}
+
+// A record that has an adjacency of this process is from after its start.
+bool RecordCensus::is_adjacent(NodeIndex node) const {
+  const Graph& graph = link_state_.get_graph();
+  return std::ranges::any_of(graph.get_node(link_state_.get_own_node()).out_edges, [&](EdgeIndex edge) {
+    return graph.get_edge(edge).is_usable && graph.get_edge(edge).to == node;
+  });
 }
 
 UnreadRouters RecordCensus::find_unread_routers() {

@@ -1,5 +1,6 @@
-// Proves that the database has a current topology record of every router of the network, for a request log
-// that must know of every copy. See "Logs with one replica" in docs/protocol/saved-requests.md.
+// Proves that the database has a current topology record of a witness, or of every router of the network,
+// for a request log whose replicas may be former ones. See "Former replicas" in
+// docs/protocol/saved-requests.md.
 #pragma once
 
 #include "core/feedback/topology_poll.h"
@@ -21,6 +22,7 @@ class RecordCensus {
   // Returns the routers that neither are reachable nor have answered as a replica, although they have a
   // configured link to such a router.
   [[nodiscard]] std::vector<std::string> list_unreachable_neighbors();
+  [[nodiscard]] bool is_adjacent(NodeIndex node) const;
   [[nodiscard]] UnreadRouters find_unread_routers();
 
   Context& context_;

@@ -115,6 +115,14 @@ void SqliteConnection::set_checkpoint_on_close(bool is_enabled) {
                                                     is_enabled ? 0 : 1, static_cast<int*>(nullptr)));
 }
 
+void SqliteConnection::track_wal_length(int& page_count) {
+  const auto store_count = [](void* target, sqlite3* /*connection*/, const char* /*schema*/, int count) {
+    *static_cast<int*>(target) = count;
+    return SQLITE_OK;
+  };
+  sqlite3_wal_hook(connection_.get(), store_count, &page_count);
+}
+
 void SqliteConnection::roll_back_transaction() {
   if (sqlite3_get_autocommit(connection_.get()) == 0) {
     execute_script("ROLLBACK");

@@ -63,6 +63,8 @@ class SqliteConnection {
   [[nodiscard]] bool is_read_only() const;
   // By default, closing the connection moves the write-ahead log into the database file, and deletes it.
   void set_checkpoint_on_close(bool is_enabled);
+  // Disables automatic checkpoints. Each commit sets `page_count` to the length of the write-ahead log.
+  void track_wal_length(int& page_count);
   // Ends the open transaction, if SQLite has not done so after an error.
   void roll_back_transaction();
 

@@ -39,6 +39,12 @@ void StorageThread::run_commit_loop(const std::stop_token& stop_token) {
   auto retry_delay = kInitialRetryDelay;
   std::uint64_t synced_sequence = 0;
   bool has_failed_check = false;
+  // A commit with its checkpoint takes up to four syncs. Timeouts apply to each of the two.
+  const auto run_due_checkpoint = [&] {
+    if (store_.run_due_checkpoint()) {
+      callbacks_.on_synced(synced_sequence);
+    }
+  };
   for (bool is_last_attempt = false; !is_last_attempt;) {
     {
       std::unique_lock lock(mutex_);
@@ -52,6 +58,9 @@ void StorageThread::run_commit_loop(const std::stop_token& stop_token) {
       is_last_attempt = stop_token.stop_requested();
       std::ranges::move(std::exchange(queue_, {}), std::back_inserter(batch));
     }
+    if (!batch.empty() && retry_delay == kInitialRetryDelay && !has_failed_check) {
+      run_due_checkpoint();
+    }
     if (batch.empty()) {
       if (auto result = store_.check_files(); !result && !is_last_attempt) {
         has_failed_check = true;
@@ -63,6 +72,7 @@ void StorageThread::run_commit_loop(const std::stop_token& stop_token) {
       synced_sequence = batch.back().sequence;
       has_failed_check = false;
       callbacks_.on_synced(synced_sequence);
+      run_due_checkpoint();
       store_.release_free_space();
       batch = std::vector<StorageWrite>();
       retry_delay = kInitialRetryDelay;

@@ -13,7 +13,7 @@ namespace pomona {
 
 // Both run on the storage thread, in order. The host posts them to its event loop.
 struct StorageCallbacks {
-  // It repeats the last sequence when an idle disk has recovered.
+  // It repeats the last sequence after a checkpoint, and when an idle disk has recovered.
   std::function<void(std::uint64_t sequence)> on_synced;  // For Router::handle_storage_synced.
   std::function<void(std::string message)> on_failed;     // For Router::handle_storage_failed.
 };

@@ -23,7 +23,7 @@ namespace fs = std::filesystem;
 constexpr int kApplicationId = 0x506f6d6f;  // "Pomo"
 
 // Exclusive locking keeps the WAL index in the heap, which saves the shared-memory file and the locking calls
-// of each transaction. The cache is 128 KiB, and the WAL starts over after 1 MiB. The systemd unit makes
+// of each transaction. The cache is 128 KiB. The systemd unit makes
 // every temporary directory read-only.
 constexpr const char* kConnectionSettings = R"(
   PRAGMA locking_mode = EXCLUSIVE;
@@ -31,9 +31,10 @@ constexpr const char* kConnectionSettings = R"(
   PRAGMA cache_size = -128;
   PRAGMA temp_store = MEMORY;
   PRAGMA cell_size_check = ON;
-  PRAGMA wal_autocheckpoint = 256;
   PRAGMA journal_size_limit = 2097152;
 )";
+
+constexpr int kCheckpointPageCount = 256;  // The WAL starts over after 1 MiB.
 
 // Each transaction then returns its free pages. It takes effect in a new database, or with a VACUUM.
 constexpr const char* kEnableAutoVacuum = "PRAGMA auto_vacuum = FULL";
@@ -200,7 +201,9 @@ class Store::Implementation {
       : database_path_(std::move(database_path)),
         locked_directory_(prepare_data_directory(database_path_)),
         has_recovered_frames_(fs::exists(get_wal_path(database_path_))),
-        connection_(open_database(database_path_)) {}
+        connection_(open_database(database_path_)) {
+    connection_.track_wal_length(wal_page_count_);
+  }
 
   [[nodiscard]] const fs::path& get_path() const { return database_path_; }
 
@@ -224,7 +227,7 @@ class Store::Implementation {
   // the end of the WAL only after a successful sync, and a failed checkpoint leaves the WAL in force.
   void commit_writes(std::span<const StorageWrite> writes) {
     connection_.roll_back_transaction();
-    checkpoint_recovered_frames();
+    run_due_checkpoint();
     for (const StorageWrite& write : writes) {
       if (write.overwritten_entries) {
         save_overwritten_entries(*write.overwritten_entries);
@@ -244,6 +247,22 @@ class Store::Implementation {
     commit_.execute_with({});
     is_format_outdated_ = false;
     check_files();
+  }
+
+  bool run_due_checkpoint() {
+    if (has_recovered_frames_) {
+      checkpoint_recovered_frames();
+      return true;
+    }
+    if (std::exchange(wal_page_count_, 0) < kCheckpointPageCount) {
+      return false;
+    }
+    try {
+      connection_.execute_script("PRAGMA wal_checkpoint(PASSIVE)");
+    } catch (const SqliteError&) {
+      return false;  // The WAL stays in force, and the next commit makes the checkpoint due again.
+    }
+    return true;
   }
 
   void release_free_space() {
@@ -288,7 +307,7 @@ class Store::Implementation {
   // checkpoint syncs its content to the database file, and the next commit starts a new WAL.
   void checkpoint_recovered_frames() {
     // The pragma reports an incomplete checkpoint in its first column, and not as an error.
-    if (has_recovered_frames_ && connection_.query_value("PRAGMA wal_checkpoint(RESTART)") != "0") {
+    if (connection_.query_value("PRAGMA wal_checkpoint(RESTART)") != "0") {
       throw SqliteError(SQLITE_BUSY, "the checkpoint of the write-ahead log was blocked");
     }
     has_recovered_frames_ = false;
@@ -321,6 +340,7 @@ class Store::Implementation {
   bool has_recovered_frames_;
   bool may_have_free_space_ = true;
   bool has_tried_vacuum_ = false;
+  int wal_page_count_ = 0;
   SqliteConnection connection_;
   SqliteStatement begin_ = connection_.prepare_statement("BEGIN IMMEDIATE");
   SqliteStatement commit_ = connection_.prepare_statement("COMMIT");
@@ -364,6 +384,13 @@ tl::expected<void, std::string> Store::check_files() {
     implementation_->check_files();
     return {};
   });
+}
+
+bool Store::run_due_checkpoint() {
+  return run_guarded(
+             "write", implementation_->get_path(),
+             [&]() -> tl::expected<bool, std::string> { return implementation_->run_due_checkpoint(); })
+      .value_or(false);
 }
 
 void Store::release_free_space() {

@@ -36,6 +36,10 @@ class Store {
   // overwritten entries, and includes check_files().
   tl::expected<void, std::string> commit_writes(std::span<const StorageWrite> writes);
 
+  // Moves a long or recovered write-ahead log into the database, which otherwise delays the next commit.
+  // Returns whether it has done so.
+  bool run_due_checkpoint();
+
   // Fails if the database or its write-ahead log was deleted or replaced since it was opened.
   tl::expected<void, std::string> check_files();
 

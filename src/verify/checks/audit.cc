@@ -1,5 +1,6 @@
 #include "verify/checks/audit.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 namespace pomona::verify {
@@ -44,7 +45,36 @@ bool matches_tunnel(const NetworkMirror& mirror, RouterIndex head_end, const Tun
 
 }  // namespace
 
+bool is_cut_off_from_witnesses(const NetworkGraph& graph, const StatusView& status,
+                               DirectionFilter is_usable) {
+  const std::pair<std::string, std::string> parts =
+      absl::StrSplit(status.not_ready_reason, "one of the witnesses ");
+  const std::vector<std::string> witnesses =
+      absl::StrSplit(parts.second.substr(0, parts.second.find(", and ")), ", ", absl::SkipEmpty());
+  const std::optional<RouterIndex> owner = graph.find_router(status.name);
+  if (witnesses.empty() || !owner) {
+    return false;
+  }
+  const auto distances = compute_distances(graph, {&*owner, 1}, Weight::kMetric, is_usable);
+  std::set<std::string> unread_routers;
+  for (RouterIndex router = 0; router < graph.get_router_count(); ++router) {
+    if (const std::string& name = graph.get_router_name(router);
+        distances[router] == kUnreachable &&
+        std::ranges::count(status.replicas, name, &ReplicaView::name) == 0) {
+      unread_routers.insert(name);
+    }
+  }
+  return unread_routers.size() > 1 && std::ranges::all_of(witnesses, [&](const std::string& name) {
+           return unread_routers.contains(name);
+         });
+}
+
 bool can_become_ready(const NetworkGraph& graph, const StatusView& status, const AuditOptions& options) {
+  if (is_cut_off_from_witnesses(graph, status, [&](DirectionIndex direction) {
+        return options.is_link_expected.empty() || options.is_link_expected[get_link_index(direction)];
+      })) {
+    return false;
+  }
   return std::ranges::all_of(status.replicas, [&](const ReplicaView& replica) {
     const auto router = graph.find_router(replica.name);
     return !router || options.is_router_expected[*router];

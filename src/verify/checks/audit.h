@@ -3,6 +3,7 @@
 #pragma once
 
 #include "verify/checks/network_mirror.h"
+#include "verify/checks/path_search.h"
 #include "verify/checks/snapshot.h"
 #include "verify/checks/violations.h"
 
@@ -14,7 +15,12 @@ struct AuditOptions {
   bool requires_exact_databases = true;  // false: bandwidth records may be in flight.
 };
 
-// A router may be unable to become ready while any of its replicas is away.
+// Whether the router waits for witnesses, and `is_usable` leads neither to one of them nor to all but one of
+// the routers that are not its replicas.
+bool is_cut_off_from_witnesses(const NetworkGraph& graph, const StatusView& status,
+                               DirectionFilter is_usable);
+
+// A router may be unable to become ready while any of its replicas, or all of its witnesses, are away.
 bool can_become_ready(const NetworkGraph& graph, const StatusView& status, const AuditOptions& options);
 
 // Runs audit_routers, audit_tunnels and audit_topology.

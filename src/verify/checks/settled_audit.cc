@@ -131,7 +131,11 @@ void audit_label_tables(const ObservedNetwork& network, const NetworkGraph& grap
 void audit_status(const HistoryChecker& checker, RouterIndex router, const StatusView& status,
                   ViolationLog& log) {
   if (!status.is_ready) {
-    if (!checker.get_exemptions().may_lack_quorum(status.name)) {
+    const NetworkMirror& mirror = checker.get_mirror();
+    if (!checker.get_exemptions().may_lack_quorum(status.name) &&
+        !is_cut_off_from_witnesses(mirror.get_graph(), status, [&](DirectionIndex direction) {
+          return mirror.get_link(get_link_index(direction)).is_live;
+        })) {
       log.add_violation(kLiveness, fmt::format("{} is not ready although it has its quorum: {}", status.name,
                                                status.not_ready_reason));
     }

@@ -1,4 +1,6 @@
 // Starts of a router with two or three replicas, whose file may name replicas that have missed their removal.
+#include <fmt/format.h>
+
 #include "scenario.h"
 
 namespace pomona {
@@ -53,38 +55,177 @@ class FormerReplicas : public Scenario {
     }
   }
 
-  // Replaces the dead `former_replicas` through `changes`, and writes. Then all routers lose power, and those
-  // of the last change return `delay` after a, which has an empty disk and a file with `former_replicas`.
+  // The routers keep running, and stay caught up.
+  void isolate_routers(const RouterNames& routers) {
+    get_network().partition_management_network({routers.begin(), routers.end()});
+    for (const auto& link : get_simulator().get_topology().links) {
+      if (link.name.find_first_of(fmt::to_string(fmt::join(routers, ""))) != std::string::npos) {
+        cut_link(link.name);
+      }
+    }
+    run_for(15s);
+  }
+
+  // Replaces `former_replicas`, which are dead or isolated, through `changes`, and writes. Then all other
+  // routers lose power. They return 30 s after a, which has lost its disk and has its first file again.
   void expect_reverted_file_to_be_refuted(const RouterNames& former_replicas,
-                                          const std::vector<RouterNames>& changes, Duration delay) {
-    start_mesh(former_replicas);
-    kill_routers(former_replicas);
+                                          const std::vector<RouterNames>& changes, DiskChoice disk) {
+    const RouterSettings first_settings = get_simulator().get_settings("a");
+    apply_action(SnapshotDiskAction{"a"});
     for (const RouterNames& replicas : changes) {
       set_replicas(replicas);
     }
     add_tunnel("a/second", {.tail_end = "h", .bandwidth_mbps = 10});
-    kill_routers({"a", "h"});
-    kill_routers(changes.back());
-    start_routers(former_replicas);
-    start_routers({"h"});
-    get_simulator().edit_settings(make_settings(former_replicas));
-    apply_action(StartRouterAction{"a", DiskChoice::kEmpty});
-    run_for(delay);
-    EXPECT_FALSE(get_status("a").is_ready);
-    start_routers(changes.back());
+    RouterNames late_routers = {"b", "c", "d", "e", "f", "g", "h"};
+    std::erase_if(late_routers,
+                  [&](const auto& name) { return std::ranges::count(former_replicas, name) > 0; });
+    kill_routers({"a"});
+    kill_routers(late_routers);
+    if (!get_simulator().is_running(former_replicas.front())) {
+      start_routers(former_replicas);
+    }
+    get_network().partition_management_network({});
+    get_simulator().edit_settings(first_settings);
+    apply_action(StartRouterAction{"a", disk});
+    run_for(30s);
+    ASSERT_THAT(get_status("a").not_ready_reason, HasSubstr("one of the witnesses"));
+    start_routers({"g"});
     run_for(5s);
-    EXPECT_THAT(get_status("a").not_ready_reason, HasSubstr("the configuration"));
+    ASSERT_THAT(get_status("a").not_ready_reason, HasSubstr("the configuration"));
+    std::erase(late_routers, "g");
+    start_routers(late_routers);
     kill_routers({"a"});
     get_simulator().edit_settings(make_settings(changes.back()));
     start_routers({"a"});
-    run_for(5s);
+    run_for(8s);
     EXPECT_TRUE(find_tunnel("a/second"));
+  }
+
+  // The change then waits for the witness h.
+  void replace_two_replicas_beside_dead_witness() {
+    start_mesh({"b", "c", "d"});
+    kill_routers({"b", "c", "h"});
+    set_replicas({"e", "c", "d"});
+    set_replicas({"e", "f", "d"});
+    expect_wait_for_witness();
+  }
+
+  void expect_wait_for_witness() {
+    const Reply reply = put_tunnel("a/second", {.tail_end = "g", .bandwidth_mbps = 10});
+    ASSERT_FALSE(reply);
+    EXPECT_THAT(reply.error().message, HasSubstr("which the witnesses h must store first"));
+    EXPECT_FALSE(get_status("a").replicas.front().is_caught_up);
+  }
+
+  void expect_write_to_succeed() {
+    run_for(3s);
+    add_tunnel("a/second", {.tail_end = "g", .bandwidth_mbps = 10});
   }
 };
 
-TEST_F(FormerReplicas, ThreeThatWereReplacedAtOnceAreRefutedWithinTheConnectTimeout) {
-  expect_reverted_file_to_be_refuted({"b", "c", "d"}, {{"e", "c", "d"}, {"e", "f", "d"}, {"e", "f", "g"}},
-                                     1s);
+class FormerReplicasOnLostDisk : public FormerReplicas, public testing::WithParamInterface<DiskChoice> {};
+
+INSTANTIATE_TEST_SUITE_P(EmptyAndOld, FormerReplicasOnLostDisk,
+                         testing::Values(DiskChoice::kEmpty, DiskChoice::kSnapshot));
+
+TEST_P(FormerReplicasOnLostDisk, CaughtUpMajorityIsRefuted) {
+  start_mesh({"b", "c", "d"});
+  isolate_routers({"b", "c"});
+  expect_reverted_file_to_be_refuted({"b", "c"}, {{"e", "c", "d"}, {"e", "f", "d"}}, GetParam());
+}
+
+TEST_P(FormerReplicasOnLostDisk, CaughtUpMajorityIsRefutedAfterOneReplacement) {
+  start_mesh({"b", "c", "d"});
+  isolate_routers({"b", "c"});
+  expect_reverted_file_to_be_refuted({"b", "c"}, {{"e", "c", "d"}}, GetParam());
+}
+
+TEST_P(FormerReplicasOnLostDisk, CaughtUpMajorityIsRefutedAfterTheSetHasShrunk) {
+  start_mesh({"b", "c", "d"});
+  isolate_routers({"b", "c"});
+  expect_reverted_file_to_be_refuted({"b", "c"}, {{"c", "d"}, {"d"}}, GetParam());
+}
+
+TEST_P(FormerReplicasOnLostDisk, AllThreeAreRefuted) {
+  start_mesh({"b", "c", "d"});
+  kill_routers({"b", "c", "d"});
+  expect_reverted_file_to_be_refuted({"b", "c", "d"}, {{"e", "c", "d"}, {"e", "f", "d"}, {"e", "f", "h"}},
+                                     GetParam());
+}
+
+TEST_P(FormerReplicasOnLostDisk, AllThreeAreRefutedAlthoughTheyAreCaughtUp) {
+  start_mesh({"b", "c", "d"});
+  isolate_routers({"b", "c", "d"});
+  expect_reverted_file_to_be_refuted({"b", "c", "d"}, {{"e", "c", "d"}, {"e", "f", "d"}, {"e", "f", "h"}},
+                                     GetParam());
+}
+
+TEST_P(FormerReplicasOnLostDisk, BothOfTwoAreRefuted) {
+  start_mesh({"b", "c"});
+  kill_routers({"b", "c"});
+  expect_reverted_file_to_be_refuted({"b", "c"}, {{"e", "c"}, {"e", "f"}}, GetParam());
+}
+
+TEST_F(FormerReplicas, FirstOfTwoReplacementsRestoresWrites) {
+  start_mesh({"b", "c", "d"});
+  kill_routers({"b", "c"});
+  set_replicas({"e", "c", "d"});
+  expect_write_to_succeed();
+  start_routers({"b", "c"});
+}
+
+TEST_F(FormerReplicas, ChangeThatTheyMissWaitsForEveryWitness) {
+  replace_two_replicas_beside_dead_witness();
+  start_routers({"h"});
+  expect_write_to_succeed();
+  start_routers({"b", "c"});
+}
+
+TEST_F(FormerReplicas, WaitForWitnessesOutlastsACrash) {
+  replace_two_replicas_beside_dead_witness();
+  restart_router("a");
+  run_for(5s);
+  expect_wait_for_witness();
+  start_routers({"b", "c", "h"});
+  expect_write_to_succeed();
+}
+
+TEST_F(FormerReplicas, ChangeThatTheyLearnOfNeedsNoWitness) {
+  replace_two_replicas_beside_dead_witness();
+  start_routers({"b", "c"});
+  expect_write_to_succeed();
+  start_routers({"h"});
+}
+
+TEST_F(FormerReplicas, RecoveryEndsTheWaitForWitnesses) {
+  replace_two_replicas_beside_dead_witness();
+  EXPECT_EQ(get_outcome(run_command("a", RecoverRequestLog{})), "ok");
+  expect_write_to_succeed();
+  start_routers({"b", "c", "h"});
+}
+
+TEST_F(FormerReplicas, SingleReplacementNeedsNoWitness) {
+  start_mesh({"b", "c", "d"});
+  kill_routers({"b", "h"});
+  set_replicas({"e", "c", "d"});
+  expect_write_to_succeed();
+  start_routers({"b", "h"});
+}
+
+TEST_F(FormerReplicas, RemovedNeighborIsNoWitness) {
+  start_mesh({"b", "c", "d"});
+  kill_routers({"h"});
+  const RouterSettings linked_settings = get_simulator().get_settings("a");
+  RouterSettings settings = linked_settings;
+  std::erase_if(settings.links, [](const LinkSettings& link) { return link.neighbor == "h"; });
+  ASSERT_EQ(get_outcome(run_command("a", Reconfigure{settings})), "ok");
+  run_for(1s);
+  kill_routers({"b", "c"});
+  set_replicas({"e", "c", "d"});
+  expect_write_to_succeed();
+  start_routers({"b", "c", "h"});
+  run_for(3s);
+  ASSERT_EQ(get_outcome(run_command("a", Reconfigure{linked_settings})), "ok");
 }
 
 TEST_F(FormerReplicas, IntactDiskNeedsNoUnrelatedRouter) {
@@ -105,21 +246,17 @@ TEST_F(FormerReplicas, EmptyDiskWithAMajorityOfThreeReplicasNeedsNoUnrelatedRout
   start_routers({"d", "e", "f", "g"});
 }
 
-TEST_F(FormerReplicas, EmptyDiskWithTwoReplicasNeedsAllOtherRoutersButOne) {
+TEST_F(FormerReplicas, EmptyDiskWithTwoReplicasNeedsOneWitness) {
   start_mesh({"b", "c"});
-  kill_routers({"e", "f"});
+  kill_routers({"d", "e", "f", "g"});
   restart_router("a", DiskChoice::kEmpty);
   run_for(30s);
-  EXPECT_THAT(get_status("a").not_ready_reason, HasSubstr("waiting for routers e, f,"));
+  EXPECT_THAT(get_status("a").not_ready_reason, HasSubstr("waiting for routers d, e, f, g,"));
   EXPECT_EQ(get_link("ah").reserved_mbps, 10);
   start_routers({"f"});
   run_for(2s);
   EXPECT_TRUE(find_tunnel("a/first"));
-  start_routers({"e"});
-}
-
-TEST_F(FormerReplicas, TwoAreRefutedWithoutATimeout) {
-  expect_reverted_file_to_be_refuted({"b", "c"}, {{"e", "c"}, {"e", "f"}}, 30s);
+  start_routers({"d", "e", "g"});
 }
 
 }  // namespace

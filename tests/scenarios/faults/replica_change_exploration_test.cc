@@ -22,8 +22,7 @@ class ReplicaChangeExploration : public Scenario {
  protected:
   enum class ChangeKind : std::uint8_t {
     kResize,   // 0 to 3 replicas. A file is reverted to a single replica, on any disk.
-    kReplace,  // 2 or 3 replicas, up to two at once. A file is reverted to any set, on an intact or empty
-               // disk.
+    kReplace,  // 2 or 3 replicas, up to all at once. A file is reverted to any set, on any disk.
   };
 
   void run_seeds(ChangeKind kind, std::uint64_t default_seed_count) {
@@ -205,7 +204,7 @@ class ReplicaChangeExploration : public Scenario {
     RouterNames successors = candidates_;
     std::erase_if(successors,
                   [&](const std::string& name) { return std::ranges::count(replicas, name) > 0; });
-    const std::size_t replaced_count = 1 + draw_below(2);
+    const std::size_t replaced_count = 1 + draw_below(replicas.size());
     for (std::size_t index = 0; index < replaced_count; ++index) {
       if (!model_.faults.contains(replicas[index])) {
         toggle_fault(replicas[index], draw_element<Fault>({Fault::kKilled, Fault::kIsolated}));
@@ -278,11 +277,8 @@ class ReplicaChangeExploration : public Scenario {
     const bool is_reverted = may_lose_disk && !model_.earlier_sets.empty() &&
                              draw_below(kind_ == ChangeKind::kResize ? 4 : 2) == 0;
     const RouterNames replicas = is_reverted ? draw_element(model_.earlier_sets) : configured_replicas;
-    // An old disk that agrees with several former replicas is the known issue
-    // former_replicas_outvote_unreachable_successors.
-    const DiskChoice old_disk =
-        is_reverted && replicas.size() > 1 ? DiskChoice::kEmpty : DiskChoice::kSnapshot;
-    const auto disk = draw_element<DiskChoice>({DiskChoice::kKept, DiskChoice::kEmpty, old_disk});
+    const auto disk =
+        draw_element<DiskChoice>({DiskChoice::kKept, DiskChoice::kEmpty, DiskChoice::kSnapshot});
     for (std::size_t count = events.size(); count > 1; --count) {
       std::swap(events[draw_below(count)], events[count - 1]);
     }
@@ -297,10 +293,7 @@ class ReplicaChangeExploration : public Scenario {
       } else {
         toggle_fault(router);
       }
-      // The census of three replicas ends with the connect timeout, which is part of the same known issue.
-      const bool has_census_timeout = is_reverted && replicas.size() == 3 && disk == DiskChoice::kEmpty;
-      const auto delay = draw_element<Duration>({0s, 1s, 5s, 8s});
-      run_for(has_census_timeout && get_simulator().is_running("a") ? delay / 32 : delay);
+      run_for(draw_element<Duration>({0s, 1s, 5s, 8s}));
       check_acknowledged_tunnels();
     }
     run_for(8s);

@@ -44,7 +44,8 @@ class SingleReplica : public Scenario {
   }
 
   // Kills all routers, and starts all but `late_router`. Then that one is the only one with "a/video".
-  void expect_start_to_wait_for(const std::string& late_router, DiskChoice disk) {
+  void expect_start_to_wait_for(const std::string& late_router, DiskChoice disk,
+                                const std::string& expected_reason) {
     for (const char* router : {"a", "b", "c", "d", "e"}) {
       if (get_simulator().is_running(router)) {
         apply_action(KillRouterAction{router});
@@ -56,8 +57,7 @@ class SingleReplica : public Scenario {
       }
     }
     run_for(30s);
-    EXPECT_THAT(get_status("a").not_ready_reason,
-                testing::HasSubstr("waiting for routers " + late_router + ","));
+    EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr(expected_reason));
     apply_action(StartRouterAction{late_router});
     expect_return_to({late_router});
   }
@@ -161,7 +161,7 @@ TEST_F(SingleReplica, OutdatedCopyOfAPairIsNoProof) {
   set_replicas({"c"});
   add_tunnel("a/video", video_spec);
   set_replicas({"b"});
-  expect_start_to_wait_for("c", DiskChoice::kEmpty);
+  expect_start_to_wait_for("c", DiskChoice::kEmpty, "waiting for routers c,");
 }
 
 TEST_F(SingleReplica, OldDiskThatAgreesWithAFormerReplicaIsNoProof) {
@@ -171,7 +171,7 @@ TEST_F(SingleReplica, OldDiskThatAgreesWithAFormerReplicaIsNoProof) {
   set_replicas({"e"});
   add_tunnel("a/video", video_spec);
   set_replicas({"b"});
-  expect_start_to_wait_for("e", DiskChoice::kSnapshot);
+  expect_start_to_wait_for("e", DiskChoice::kSnapshot, "the log has moved to the replicas e;");
 }
 
 TEST_F(SingleReplica, DiskFromWithinAWithdrawnChangeIsNoProof) {
@@ -182,7 +182,7 @@ TEST_F(SingleReplica, DiskFromWithinAWithdrawnChangeIsNoProof) {
   set_replicas({"b"});
   add_tunnel("a/video", video_spec);
   set_replicas({"e"});
-  expect_start_to_wait_for("b", DiskChoice::kSnapshot);
+  expect_start_to_wait_for("b", DiskChoice::kSnapshot, "waiting for routers b,");
 }
 
 TEST_F(SingleReplica, RecordFromBeforeACutIsNoProof) {
@@ -203,12 +203,25 @@ TEST_F(SingleReplica, RecordFromBeforeACutIsNoProof) {
 }
 
 TEST_F(SingleReplica, RecordOfAPausedRouterIsNoProofWhileItsLinksAreUp) {
-  set_replicas({"b"});
-  apply_action(PauseRouterAction{"e"});
+  set_replicas({"c"});
+  apply_action(PauseRouterAction{"d"});
   restart_router("a");
   run_for(5s);
-  EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("waiting for routers e,"));
-  apply_action(ResumeRouterAction{"e"});
+  EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("waiting for routers d,"));
+  apply_action(ResumeRouterAction{"d"});
+}
+
+TEST_F(SingleReplica, StartNeedsOnlyOneWitness) {
+  apply_action(KillRouterAction{"e"});
+  // The witness c is a neighbor, and the witness d is not.
+  for (const char* replica : {"b", "c"}) {
+    set_replicas({"b", "c"});
+    set_replicas({replica});
+    restart_router("a");
+    run_for(2s);
+    ASSERT_TRUE(get_status("a").is_ready) << replica;
+  }
+  apply_action(StartRouterAction{"e"});
 }
 
 TEST_F(SingleReplica, OnlyReplicaNeedsNoLinkIfItsNeighborsAreReachable) {
@@ -243,18 +256,18 @@ TEST_F(SingleReplica, ThreeReplicasRefuteAConfigurationThatIsRevertedToTheFormer
 }
 
 TEST_F(SingleReplica, RecoveryBesideADeadRouterKeepsTheTunnelsOfAnIntactDisk) {
-  set_replicas({"b"});
+  set_replicas({"c"});
   add_tunnel("a/video", video_spec);
-  apply_action(KillRouterAction{"e"});
+  apply_action(KillRouterAction{"d"});
   restart_router("a");
   run_for(5s);
-  EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("waiting for routers e,"));
+  EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("waiting for routers d,"));
   EXPECT_EQ(get_link("ac").reserved_mbps, video_spec.bandwidth_mbps);
   allow_violations("raised the alarm log_recovery_forced");
   EXPECT_EQ(get_outcome(run_command("a", RecoverRequestLog{})), "ok");
   run_for(5s);
   EXPECT_TRUE(find_tunnel("a/video"));
-  apply_action(StartRouterAction{"e"});
+  apply_action(StartRouterAction{"d"});
 }
 
 using SingleNeighbor = Scenario;

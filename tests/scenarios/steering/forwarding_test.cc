@@ -134,13 +134,17 @@ TEST_F(Forwarding, HeadEndForwardsItsPrefixesWhileItsCensusWaitsForADeadRouter) 
     ASSERT_EQ(get_outcome(run_command("a", Reconfigure{settings})), "ok");
     run_for(2s);
   }
-  add_tunnel("a/video", video);
+  TunnelSpec spec = video;
+  spec.tail_end = "b";
+  add_tunnel("a/video", spec);
   apply_action(KillRouterAction{"c"});
+  apply_action(KillRouterAction{"d"});
   restart_router("a");
   run_for(5s);
-  EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("waiting for routers c,"));
+  EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("waiting for routers c, d,"));
   EXPECT_THAT(get_entries("a"), ElementsAre(testing::Field(&ForwardingEntry::prefixes, video.prefixes)));
   apply_action(StartRouterAction{"c"});
+  apply_action(StartRouterAction{"d"});
 }
 
 TEST_F(Forwarding, PrefixesOfADownTunnelAreDropped) {

@@ -34,6 +34,22 @@ TEST_F(RequestLogTest, CommitWaitsForTheSyncOfAMajority) {
   expect_committed_keys({"t1"});
 }
 
+TEST_F(RequestLogTest, SessionTimesOutOnlyIfTheDiskOfItsReplicaCompletesNoWrite) {
+  LogNode& replica = get_node("a");
+  replica.is_disk_stalled = true;
+  const std::uint64_t synced_sequence = replica.context->last_storage_sequence;
+  commit_entry("t1");
+  for (int count = 0; count < 4; ++count) {
+    run_for(std::chrono::milliseconds(2400));
+    replica.log->handle_storage_synced(synced_sequence);
+    finish_slice("a");
+  }
+  run_until_idle();
+  EXPECT_EQ(get_owner_status().counters.at("log_unresponsive_replicas"), 0U);
+  run_for(std::chrono::milliseconds(3100));
+  EXPECT_EQ(get_owner_status().counters.at("log_unresponsive_replicas"), 1U);
+}
+
 TEST_F(RequestLogTest, OneSliceMakesOneWriteAndOneFramePerReplica) {
   for (int number = 0; number < 500; ++number) {
     get_owner().append(fmt::format("t{}", number), "value");

@@ -78,6 +78,21 @@ TEST_F(StorageThreadTest, FailedWriteIsRetriedAndNeverOvertaken) {
             (StoredState{{"padding", {{"", padding}}}, {"table", {{"key", "second"}}}}));
 }
 
+TEST_F(StorageThreadTest, CommitIsReportedBeforeItsCheckpoint) {
+  constexpr std::size_t kValueBytes = std::size_t{2} << 20U;
+  std::vector<bool> checkpoint_states;
+  StorageCallbacks callbacks = make_callbacks();
+  callbacks.on_synced = [&, record = callbacks.on_synced](std::uint64_t sequence) {
+    checkpoint_states.push_back(std::filesystem::file_size(data_directory / kDatabaseFileName) > kValueBytes);
+    record(sequence);
+  };
+  StorageThread thread(open_store(data_directory), callbacks);
+  thread.submit_writes({{7, {{"table", "key", std::string(kValueBytes, 'x')}}}});
+  ASSERT_TRUE(wait_until([&] { return synced_sequences.size() == 2; }));
+  EXPECT_THAT(synced_sequences, testing::ElementsAre(7, 7));
+  EXPECT_THAT(checkpoint_states, testing::ElementsAre(false, true));
+}
+
 TEST_F(StorageThreadTest, DestructorCommitsTheQueuedWrites) {
   StorageThread(open_store(data_directory), make_callbacks())
       .submit_writes({{1, {{"table", "key", "value"}}}});

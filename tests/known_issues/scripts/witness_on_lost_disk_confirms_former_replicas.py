@@ -1,12 +1,12 @@
-"""A router with a lost disk and a reverted file loses an acknowledged tunnel if it finds no current replica.
+"""A router with a lost disk and a reverted file loses an acknowledged tunnel if its witness has lost a disk.
 
 Trigger: two of the three replicas of `a` are cut off (paused, with their links cut), and are replaced. All
 three current replicas catch up, and `a` acknowledges `second`. All routers but the two former replicas are
-killed. `a` returns on an empty disk with its earlier file, and the others return 6 s later.
-Expected: `a` stays not ready, or lists both tunnels: one disk is lost, and three intact ones have the write.
+killed. `a` returns on an empty disk with its earlier file, the witness `h` returns on an empty disk, and the
+others return 6 s later.
+Expected: `a` stays not ready, or lists both tunnels: two disks are lost, and three others have the write.
 Actual: it is ready with the outdated copy, and overwrites that of the retained replica.
-Cause: the former replicas are a caught-up majority, whose census ends with the connect timeout
-(CatchUp::needs_successor_census). CONTROL=1 keeps the current file.
+Cause: a start reads one witness (CatchUp::needs_census). CONTROL=1 keeps the disk of `h`.
 """
 import itertools
 import time
@@ -70,11 +70,12 @@ def has_bug():
         late_routers = [router for router in ROUTERS[1:] if router not in former_replicas[:2]]
         for router in ["a", *late_routers]:
             lab.run_cli("lab", "kill", router, check=True)
-        if not is_control_run():
-            write_replicas(lab, former_replicas)
+        write_replicas(lab, former_replicas)
         for router in former_replicas[:2]:
             lab.run_cli("lab", "resume", router, check=True)
         start_router(lab, "a", "--disk", "empty")
+        start_router(lab, "h", *([] if is_control_run() else ["--disk", "empty"]))
+        late_routers.remove("h")
         time.sleep(6)
         for router in late_routers:
             start_router(lab, router)
