@@ -31,6 +31,19 @@ void append_resv_victims(std::span<const TunnelName> names, std::vector<TunnelNa
   }
 }
 
+// Returns the other own links that carry a victim of the Path of `hop`. They may have room once it has left.
+std::vector<LinkId> list_vacated_links(const Ledger& ledger, const Hop& hop, const Claim& claim) {
+  std::vector<LinkId> links;
+  for (const LinkLedger& link : ledger.get_links()) {
+    const auto has_share = [&](TunnelId victim) { return link.get_share_mbps(victim) > 0; };
+    if (link.get_id() != hop.get_out_link() && (std::ranges::any_of(hop.path.victims, has_share) ||
+                                                std::ranges::any_of(claim.downstream_victims, has_share))) {
+      links.push_back(link.get_id());
+    }
+  }
+  return links;
+}
+
 }  // namespace
 
 // Adds the own victims to those that `path` carries downstream.
@@ -106,11 +119,16 @@ void Signaling::notify_victims(Hop& hop, std::size_t first_index) {
     claim.listed_victim_count += static_cast<std::uint32_t>(names.size());
     lifecycle_.send_upstream(hop, VictimListMessage{hop.path.lsp, std::exchange(names, {}), is_complete});
   };
+  const std::vector<LinkId> vacated_links = list_vacated_links(ledger_, hop, claim);
   for (Victim& victim : link.get_victims(hop.path.lsp, first_index, kMaxNotifiedVictimsPerStep)) {
     for (const LspId lsp : victim.lsps) {
       Hop& victim_hop = *hops_.find(lsp);
-      send_notice(victim_hop, {lsp, NoticeKind::kPreempted, hop.get_out_link(), hop.path.name,
-                               lifecycle_.list_full_links(victim_hop.path.bandwidth_mbps)});
+      std::vector<LinkSample> full_links = lifecycle_.list_full_links(victim_hop.path.bandwidth_mbps);
+      std::erase_if(full_links, [&](const LinkSample& sample) {
+        return std::ranges::count(vacated_links, sample.link) > 0;
+      });
+      send_notice(victim_hop,
+                  {lsp, NoticeKind::kPreempted, hop.get_out_link(), hop.path.name, std::move(full_links)});
     }
     if (!claim.downstream_victims.contains(victim.lsps.front().tunnel)) {
       if (measure_name_bytes(names) >= kMaxVictimBytes) {

@@ -51,6 +51,29 @@ TEST_P(PreemptionCascade, ThroughAllPrioritiesConvergesInTime) {
 }
 
 // While the notice travels to a, the preemption of d/large frees 900 Mbit/s on bc2.
+// "a/high" claims "a/first" on "ab", and "v/second" on "bz". The notice of "v/second" leaves b while
+// "a/first" still fills "bz2".
+TEST_F(Preemption, VictimUsesTheBandwidthThatAnotherVictimFrees) {
+  start_network({{"ab"},
+                 {.name = "bz", .srlgs = {"east"}},
+                 {.name = "bz2", .metric = 20, .srlgs = {"west"}},
+                 {.name = "vb", .delay = 50ms},
+                 {.name = "vz", .metric = 100}});
+  const Constraints east{.max_hops = 2, .exclude_srlgs = {"west"}};
+  add_tunnel(
+      "a/first",
+      {.tail_end = "z", .bandwidth_mbps = 1000, .priority = 3, .constraints = {.exclude_srlgs = {"east"}}});
+  add_tunnel("v/second", {.tail_end = "z", .bandwidth_mbps = 600, .priority = 5});
+  add_tunnel("v/third", {.tail_end = "z", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+
+  add_tunnel("a/high", {.tail_end = "z", .bandwidth_mbps = 1000, .priority = 0, .constraints = east});
+  run_for(1s);
+
+  EXPECT_THAT(get_path("v/second"), ElementsAre("vb", "bz2"));
+  EXPECT_EQ(get_down_count("v/third"), 0);
+}
+
 TEST_F(Preemption, VictimUsesTheBandwidthThatAConcurrentPreemptionFrees) {
   start_network({{.name = "ab", .delay = 20ms},
                  {.name = "db", .delay = 2ms},
