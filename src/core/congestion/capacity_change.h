@@ -1,7 +1,7 @@
 // Makes the reservations fit new link settings before they apply, so that promise P1 holds throughout.
 //
 // Each link that shrinks admits growth only up to its new limit, and asks tunnels to leave. If some cannot,
-// the old limits return; the tunnels that have moved meanwhile stay up on their new paths.
+// the old limits return; the head-ends then return the tunnels that have moved (MoveRollback).
 // Removing a link ends its other direction too, so the tunnels that arrive on it must also leave.
 #pragma once
 

@@ -11,13 +11,14 @@ namespace pomona {
 inline constexpr Duration kMaxSignalingTime = std::chrono::seconds(60);
 
 enum class SetupKind : std::uint8_t {
-  kRestoration,     // A saved tunnel is down.
-  kStart,           // The same, because its head-end has started.
-  kRequest,         // A client adds or changes a tunnel.
-  kBackupRequest,   // The same, for a tunnel from a backup.
-  kConstraintMove,  // The active LSP breaks a constraint.
-  kReplacement,     // The active LSP stays unconfirmed.
-  kCapacityMove,    // A link of the path shrinks or is removed.
+  kRestoration,       // A saved tunnel is down.
+  kStart,             // The same, because its head-end has started.
+  kRequest,           // A client adds or changes a tunnel.
+  kBackupRequest,     // The same, for a tunnel from a backup.
+  kConstraintMove,    // The active LSP breaks a constraint.
+  kReplacement,       // The active LSP stays unconfirmed.
+  kCapacityMove,      // A link of the path shrinks or is removed.
+  kCapacityRollback,  // That reload may have been refused. See MoveRollback.
   kDrainMove,
   kPartnerMove,   // Out of the way of a diverse partner, or back.
   kReturnMove,    // To the path that a backup lists.
@@ -94,6 +95,7 @@ inline constexpr auto kSetupPolicies = [] {
        kNoDetour, kAfterRetries},
       {Class::kMove, Cause::kUnconfirmed, kUnreserved, false, kLastAttempt, kKeepPath},
       {Class::kMove, Cause::kCapacityChange, kUnreserved, false, kNoDrains, kKeepPath},
+      {Class::kMove, Cause::kReoptimization, kSuggestion, false, kNoDrains, kKeepPath},
       {Class::kMove, Cause::kDrain, kUnreserved, false, kFewerDrains, kKeepPath},
       {Class::kMove, Cause::kDiversity, kSuggestion, false, kNoDrains, kKeepPath, kNoDetour, kAfterTimeout,
        std::chrono::seconds(2)},

@@ -3,6 +3,13 @@
 #include "core/tunnels/tunnel_query.h"
 
 namespace pomona {
+namespace {
+
+// A request that has timed out leaves its partners out of the way for this long, so that its repeat is
+// faster. Their return still ends within the 10 s of promise P4.
+constexpr Duration kPartnerRollbackDelay = std::chrono::milliseconds(5500);
+
+}  // namespace
 
 const Risks& DiversityCoordinator::get_partner_risks(Tunnel& tunnel) {
   PartnerCache& cache = tunnel.partner_cache;
@@ -46,6 +53,16 @@ void DiversityCoordinator::handle_setup_ended(const Setup& setup) {
           finish_displacement(*displacing, setup);
         }
       }
+    }
+  }
+  for (const Displacement& displacement : setup.displacements) {
+    if (setup.is_request() && !setup.lsp && is_in_effect(displacement) && !displacement.old_route.empty()) {
+      const TunnelId id = displacement.move.partner;
+      reviews_.set_rollback(id,
+                            {.routes = {displacement.old_route},
+                             .change_time = table_.find(id)->earlier_paths.change_time,
+                             .time = get_now() + kPartnerRollbackDelay,
+                             .expiry = get_now() + kPartnerRollbackDelay + settings_.timers.request_timeout});
     }
   }
   if (setup.kind == SetupKind::kPartnerMove || setup.tunnel->partner_cache.has_waiting_partner_) {

@@ -30,8 +30,7 @@ class DiversityCoordinator : HeadEndPart {
   void start_swap(const Setup& setup);
   // For a path that needs the bandwidth which `moves` release, or that preempts.
   void displace_partners(Setup& setup, std::span<const PartnerMove> moves);
-  // Before a refusal. Returns whether a move has started. After a timeout the partners stay, so that a repeat
-  // is faster.
+  // Before a refusal. Returns whether a move has started. After a timeout, MoveRollback returns the partners.
   bool move_partners_back(Setup& setup);
   [[nodiscard]] bool is_running(const PartnerMove& move) const;
   // Returns the partners whose moves belong to the swap of `lsp`.

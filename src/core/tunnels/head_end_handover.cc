@@ -110,6 +110,7 @@ std::optional<std::string> HeadEnd::find_handover_obstacle() const {
 void HeadEnd::export_tunnels(wire::Handover& handover) const {
   handover.set_has_pending_moves(moves_.get_reoptimizer().has_pending_work());
   moves_.get_reoptimizer().export_state(*handover.mutable_reoptimization());
+  moves_.get_rollback().export_state(*handover.mutable_reoptimization());
   hold_down_.export_state(*handover.mutable_reoptimization());
   handover.mutable_reoptimization()->set_recovery_end_time(encode_time(recovery_.get_end_time()));
   for (const auto& [id, tunnel] : table_.get_all()) {
@@ -171,6 +172,7 @@ tl::expected<void, std::string> HeadEnd::import_tunnels(const wire::Handover& ha
   recovery_.set_end_time(decode_time(handover.reoptimization().recovery_end_time()));
   if (handover.has_reoptimization()) {
     moves_.get_reoptimizer().import_state(handover.reoptimization());
+    moves_.get_rollback().import_state(handover.reoptimization());
     hold_down_.import_state(handover.reoptimization());
   } else if (handover.has_pending_moves()) {
     moves_.schedule_reoptimization();

@@ -1,5 +1,6 @@
 // The moves that a head-end has scheduled or holds back when it restarts. See docs/protocol/restart.md.
 #include "core/tunnels/handover_codec.h"
+#include "core/tunnels/move_rollback.h"
 #include "core/tunnels/reoptimizer.h"
 
 namespace pomona {
@@ -34,6 +35,35 @@ void Reoptimizer::import_state(const wire::HandoverReoptimization& encoded) {
   }
   cleanup_time_ = decode_time(encoded.cleanup_time());
   cleanup_step_size_ = encoded.cleanup_step_size();
+}
+
+void MoveRollback::export_state(wire::HandoverReoptimization& encoded) const {
+  for (const auto& [id, rollback] : reviews_.rollbacks) {
+    wire::HandoverRollback& entry = *encoded.add_rollbacks();
+    entry.set_tunnel(to_integer(id));
+    for (const Route& route : rollback.routes) {
+      encode_route(route, *entry.add_routes());
+    }
+    entry.set_change_time(encode_time(rollback.change_time));
+    if (rollback.reservable_mbps) {
+      entry.set_reservable_mbps(static_cast<std::uint64_t>(*rollback.reservable_mbps));
+    }
+    entry.set_time(encode_time(rollback.time));
+    entry.set_expiry_time(encode_time(rollback.expiry));
+  }
+}
+
+void MoveRollback::import_state(const wire::HandoverReoptimization& encoded) {
+  for (const wire::HandoverRollback& entry : encoded.rollbacks()) {
+    Rollback rollback{.change_time = decode_time(entry.change_time()),
+                      .time = decode_time(entry.time()),
+                      .expiry = decode_time(entry.expiry_time())};
+    std::ranges::transform(entry.routes(), std::back_inserter(rollback.routes), decode_route);
+    if (entry.has_reservable_mbps()) {
+      rollback.reservable_mbps = static_cast<Mbps>(entry.reservable_mbps());
+    }
+    reviews_.set_rollback(TunnelId{entry.tunnel()}, std::move(rollback));
+  }
 }
 
 void LinkUpHoldDown::export_state(wire::HandoverReoptimization& encoded) const {

@@ -35,6 +35,9 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
 }
 
 void MoveScheduler::handle_move_request(Tunnel& tunnel, MoveRequest request) {
+  if (request.cause == MoveCause::kCapacityChange) {
+    rollback_.handle_capacity_request();
+  }
   if (request.edge == kNoEdge && request.cause == MoveCause::kCapacityChange) {
     closing_links_[request.link] = request.expiry;
     return;
@@ -81,6 +84,9 @@ void MoveScheduler::finish_move(SetupResult result) {
     tunnel.congestion_move_times = {tunnel.congestion_move_times.back(), get_now()};
     tunnel.congestion_move_penalty.add_event(get_now());
   }
+  if (move.lsp) {
+    rollback_.handle_move_reserved(move);
+  }
   if (move.lsp && move.signals_standby) {
     lifecycle_.activate_standby(tunnel, std::move(*move.lsp), move.trace);
   } else if (move.lsp) {
@@ -120,6 +126,7 @@ void MoveScheduler::run_due_work() {
       review_tunnel(*tunnel);
     }
   }
+  rollback_.run_due_work();
   reoptimizer_.run_due_work();
 }
 
@@ -128,7 +135,7 @@ TimePoint MoveScheduler::get_next_deadline() const {
                   std::min({reviews_.due.empty() ? kNever : get_now(),
                             reviews_.deferred.empty() ? kNever : reviews_.deferred.begin()->first,
                             drain_mover_.get_next_deadline(), reoptimizer_.get_next_deadline(),
-                            standby_builder_.get_next_deadline()}));
+                            standby_builder_.get_next_deadline(), rollback_.get_next_deadline()}));
 }
 
 void MoveScheduler::review_tunnel(Tunnel& tunnel) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "core/tunnels/drain_mover.h"
+#include "core/tunnels/move_rollback.h"
 #include "core/tunnels/reoptimizer.h"
 #include "core/tunnels/standby_builder.h"
 #include "core/tunnels/tunnel_lifecycle.h"
@@ -22,6 +23,7 @@ class MoveScheduler : HeadEndPart {
         reviews_(reviews),
         lifecycle_(lifecycle),
         drain_mover_(part, setups, reviews, hold_down),
+        rollback_(part, setups, reviews),
         reoptimizer_(part, setups, reviews, hold_down, selector),
         standby_builder_(part, signaling, setups, reviews, hold_down, selector, lifecycle) {}
 
@@ -36,6 +38,8 @@ class MoveScheduler : HeadEndPart {
   void schedule_replacement(const Tunnel& tunnel);
   [[nodiscard]] const Reoptimizer& get_reoptimizer() const { return reoptimizer_; }
   [[nodiscard]] Reoptimizer& get_reoptimizer() { return reoptimizer_; }
+  [[nodiscard]] const MoveRollback& get_rollback() const { return rollback_; }
+  [[nodiscard]] MoveRollback& get_rollback() { return rollback_; }
   void finish_move(SetupResult result);
 
   void run_due_work();
@@ -65,6 +69,7 @@ class MoveScheduler : HeadEndPart {
   ReviewQueue& reviews_;
   TunnelLifecycle& lifecycle_;
   DrainMover drain_mover_;
+  MoveRollback rollback_;
   Reoptimizer reoptimizer_;
   StandbyBuilder standby_builder_;
   TimePoint backlog_since_ = kNever;  // Since then, every slice has begun with due reviews or setups.

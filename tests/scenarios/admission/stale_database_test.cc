@@ -829,6 +829,17 @@ TEST_F(PreemptionWithPartnerMove, KeepsThePartnersMoveForTheRepeatOfARequestThat
   EXPECT_EQ(get_outcome(put_tunnel("a/diverse", spec)), "ok");
 }
 
+TEST_F(PreemptionWithPartnerMove, ReturnsThePartnerOfARequestThatTimedOutAndIsNotRepeated) {
+  start_with_timeout(4100ms);
+  ASSERT_EQ(get_outcome(put_tunnel("a/diverse", spec)), "timeout");
+  ASSERT_THAT(get_path("a/partner"), ElementsAre("ax", "xy", "yz", "zt"));
+
+  wait_for_convergence();
+
+  EXPECT_THAT(get_path("a/partner"), ElementsAre("ab", "bc", "cd", "dt"));
+  EXPECT_TRUE(get_tunnel("a/victim").is_up);
+}
+
 TEST_F(LongLinks, TunnelThatIsPreemptedDuringItsResizeReturnsOnAnotherPath) {
   start_network({{.name = "am", .delay = 150ms},
                  {.name = "mb", .delay = 150ms},

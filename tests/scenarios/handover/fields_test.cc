@@ -172,6 +172,15 @@ TEST_F(HandoverFields, EachIsExportedAndImported) {
   set_load("ac", 0);
   wait_for_convergence();
 
+  // A move for a reload which the head-end has not yet seen accepted.
+  const auto set_capacity = [this](Mbps capacity_mbps) {
+    return reconfigure_link("bd", [=](LinkSettings& link) { link.reservable_mbps = capacity_mbps; });
+  };
+  EXPECT_EQ(get_outcome(set_capacity(200)), "ok");
+  restart_gracefully("a");
+  EXPECT_EQ(get_outcome(set_capacity(1000)), "ok");
+  wait_for_convergence();
+
   // A link that flaps, with the moves that follow each loss and each return.
   for (int round = 0; round < 2; ++round) {
     cut_link("ab");
