@@ -67,24 +67,29 @@ class OutageRecorder::RecordCache {
 
   [[nodiscard]] bool is_reachable(NodeIndex node) const { return sources_.is_reachable(node); }
 
-  // Whether `node` has become unreachable at about `time`, by the loss of links that share no SRLG.
+  // Whether `node` was cut off at about `time`, by the loss of links that share no SRLG. It may have returned
+  // since, and it may be this router, which notices its own pause later than its neighbors do.
   bool has_router_failed(NodeIndex node, UnixTime time) {
     const auto [entry, is_new] = router_failures_.try_emplace(node);
-    if (!is_new || is_reachable(node)) {
+    if (!is_new) {
       return entry->second;
     }
     std::size_t lost_count = 0;
     std::map<std::string, std::size_t> lost_counts_by_srlg;
     for (const EdgeIndex edge : graph_.get_node(node).out_edges) {
-      const wire::TopologyRecord& record = get_record(graph_.get_edge(edge).to);
-      if (std::ranges::any_of(record.link_losses(), [&](const wire::LinkLoss& loss) {
-            return LinkId{loss.link()} == graph_.get_details(edge).link &&
-                   std::chrono::abs(decode_loss_times(loss).end - time) < kOutageSettlingTime;
-          })) {
+      const auto has_loss = [&](NodeIndex end) {
+        return std::ranges::any_of(get_record(end).link_losses(), [&](const wire::LinkLoss& loss) {
+          return LinkId{loss.link()} == graph_.get_details(edge).link &&
+                 std::chrono::abs(decode_loss_times(loss).end - time) < kOutageSettlingTime;
+        });
+      };
+      if (const NodeIndex neighbor = graph_.get_edge(edge).to; has_loss(neighbor) || has_loss(node)) {
         OutageUpdate lost;
-        add_failed_link(lost, record, graph_.get_link_name(edge));
+        add_failed_link(lost, get_record(neighbor), graph_.get_link_name(edge));
         std::ranges::for_each(lost.srlgs, [&](const std::string& srlg) { ++lost_counts_by_srlg[srlg]; });
         ++lost_count;
+      } else if (graph_.get_edge(edge).is_usable && is_reachable(node)) {
+        return false;
       }
     }
     return entry->second = lost_count > 1 && std::ranges::none_of(lost_counts_by_srlg, [&](const auto& srlg) {

@@ -309,6 +309,24 @@ TEST_F(OutageRecords, DeadRouterIsNamed) {
   EXPECT_THAT(get_only_outage().routers, ElementsAre("b"));
 }
 
+TEST_F(OutageRecords, PausedHeadEndNamesItself) {
+  start_diamond();
+  apply_action(PauseRouterAction{"a"});
+  run_for(10s);
+  apply_action(ResumeRouterAction{"a"});
+
+  EXPECT_THAT(get_only_outage().routers, ElementsAre("a"));
+}
+
+TEST_F(OutageRecords, RouterThatHasReturnedBeforeTheFirstPassIsNamed) {
+  start_diamond();
+  apply_action(PauseRouterAction{"b"});
+  run_for(1s);
+  apply_action(ResumeRouterAction{"b"});
+
+  EXPECT_THAT(get_only_outage().routers, ElementsAre("b"));
+}
+
 TEST_F(OutageRecords, PreemptionNamesThePreemptor) {
   start_diamond();
   add_tunnel("b/gold",
