@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -56,7 +57,9 @@ Decoded<RequestTarget> parse_target(std::string_view target) {
   for (const absl::string_view parameter : absl::StrSplit(path_and_query.second, '&', absl::SkipEmpty())) {
     const TextPair name_and_value = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
     const std::string name = decode_percent(name_and_value.first);
-    if (!parsed.parameters.emplace(name, decode_percent(name_and_value.second)).second) {
+    // The query encoders of most libraries write a space as a plus sign.
+    std::string value = decode_percent(absl::StrReplaceAll(name_and_value.second, {{"+", " "}}));
+    if (!parsed.parameters.emplace(name, std::move(value)).second) {
       return tl::unexpected(fmt::format("the parameter \"{:.80}\" appears twice", name));
     }
   }

@@ -16,6 +16,12 @@ TEST(Target, AnyTextStaysOneSegmentOrValue) {
   EXPECT_THAT(target.parameters, ElementsAre(Pair("k", text)));
 }
 
+TEST(Target, APlusSignIsASpaceOnlyInTheQuery) {
+  const RequestTarget target = parse_target("/a+b?customer=Acme+Labs%2B").value();
+  EXPECT_THAT(target.segments, ElementsAre("a+b"));
+  EXPECT_THAT(target.parameters, ElementsAre(Pair("customer", "Acme Labs+")));
+}
+
 TEST(Target, AnIncompleteEscapeStandsForItself) {
   EXPECT_THAT(parse_target("/%zz%4").value().segments, ElementsAre("%zz%4"));
 }
