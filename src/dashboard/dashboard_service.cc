@@ -79,7 +79,10 @@ HttpResponse convert_router_response(ApiResult<ApiResponse> response) {
 
 DashboardService::DashboardService(boost::asio::io_context& io, NetworkPoller::ClientLoader load_client,
                                    std::function<Topology()> load_topology, std::string key)
-    : poller_(io, std::move(load_client)), load_topology_(std::move(load_topology)), key_(std::move(key)) {}
+    : poller_(io, std::move(load_client)),
+      timeline_(io),
+      load_topology_(std::move(load_topology)),
+      key_(std::move(key)) {}
 
 tl::expected<Access, HttpResponse> DashboardService::authorize(const Credentials& credentials) const {
   if (!is_loopback_host(credentials.host)) {

@@ -13,6 +13,8 @@ class FailureTimeline {
   // more outages than one page, and that lack records.
   using DocumentHandler = std::function<void(const std::string&)>;
 
+  explicit FailureTimeline(boost::asio::io_context& io) : io_(io) {}
+
   void request_document(ApiClient& client, DocumentHandler handle_document);
 
  private:
@@ -20,13 +22,14 @@ class FailureTimeline {
 
   static void ask_next_router(ApiClient& client, const std::shared_ptr<Round>& round);
 
-  // A round ends when its last call does, also if the client is destroyed, which may follow this object.
+  // A round may outlast this object and the client.
   struct State {
     std::string document;
     std::chrono::steady_clock::time_point expiry;
     std::vector<DocumentHandler> handlers;
   };
 
+  boost::asio::io_context& io_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 

@@ -1,9 +1,12 @@
 """The dashboard's outages, changes and timeline, in a real browser."""
+import json
+import socket
 import time
 
 from selenium.webdriver.common.by import By
 
 import test_dashboard
+from dashboard_browser import serve_dashboard
 from test_dashboard import search_for
 
 lab, url, browser, page = test_dashboard.lab, test_dashboard.url, test_dashboard.browser, test_dashboard.page
@@ -60,6 +63,21 @@ def test_the_timeline_shows_a_cut_soon_after_a_router_has_hung(lab, page):
     page.wait_for_text("#details .failure", "1 tunnel, 1G")
 
 
+def test_the_timeline_has_a_head_end_that_follows_many_silent_ones(lab, reserve_ports, browser, tmp_path):
+    lab.add_tunnel("r0", "video", "r1", 1000)
+    lab.run("lab", "cut", "river")
+    inventory = lab.read_inventory()
+    with socket.create_server(("127.0.0.1", 0), backlog=1000) as silent_server:
+        api = f"http://127.0.0.1:{silent_server.getsockname()[1]}"
+        inventory["routers"][:0] = [{"name": f"a{index}", "api": api} for index in range(70)]
+        (tmp_path / "inventory.json").write_text(json.dumps(inventory))
+        with serve_dashboard("--inventory", tmp_path / "inventory.json", "--port", reserve_ports()) as url:
+            browser.get(url + "&failures=day")
+            browser.wait_for_text("#details", "As of")
+            assert "70 head-ends did not answer" in browser.get_text("#details")
+            assert "1 tunnel, 1G" in browser.get_text("#details .failure")
+
+
 def test_a_deleted_tunnel_says_so_and_a_reused_name_marks_its_outages(lab, page):
     for name in ("cust-1", "cust-10"):
         lab.run("tunnel", "add", f"r0/{name}", "--to", "r1", "--bandwidth", "2500M", "--customer", "Acme")
@@ -79,6 +97,8 @@ def test_a_deleted_tunnel_says_so_and_a_reused_name_marks_its_outages(lab, page)
     page.follow_link("#details", "Acme")
     page.wait_for_text("#details", "Matching tunnels")
     assert "Acme Labs" not in page.get_text("#details")
+    search_for(page, "Customer:Acme Labs")
+    page.wait_for_text("#details", "Acme Labs1G")
 
 
 def test_a_phone_shows_the_tapped_row_and_keeps_a_map_when_turned(lab, page):

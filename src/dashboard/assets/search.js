@@ -123,7 +123,7 @@ export async function loadMatches(query, { network, topology }, signal) {
     rankName(name), rankName(reference), Math.min(rankName(customer), rankName(description)) + DESCRIPTION_PENALTY,
   );
   const hasCustomer = ({ customer }) => (CUSTOMER_PREFIX + customer).toLowerCase() === query.toLowerCase();
-  const isMatch = query.startsWith(CUSTOMER_PREFIX) ? hasCustomer : stateQuery?.isMatch;
+  const isMatch = query.toLowerCase().startsWith(CUSTOMER_PREFIX) ? hasCustomer : stateQuery?.isMatch;
   const tunnels = rankMatches(result.tunnels, isMatch ? (tunnel) => (isMatch(tunnel) ? 0 : NO_MATCH) : rankTunnel);
   const sections = rankMatches([
     [routers.bestRank, createNameList("Matching routers", "router", routers.items)],
