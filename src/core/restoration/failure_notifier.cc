@@ -96,8 +96,10 @@ void FailureNotifier::start_flooding() {
   flooded_adjacency_ids_.clear();
   for (const LinkFailure& failure : ted_.get_failures()) {
     flood_failure(failure.edge, kNoNode);
-    if (failure.has_both_reports) {
-      flood_failure(ted_.get_graph().get_edge(failure.edge).reverse, kNoNode);
+    // The far end's record may have lost the link since its report.
+    if (const EdgeIndex reverse = ted_.get_graph().get_edge(failure.edge).reverse;
+        failure.has_both_reports && reverse != kNoEdge) {
+      flood_failure(reverse, kNoNode);
     }
   }
 }
