@@ -329,6 +329,10 @@ void RequestHandler::finish_setup(SetupResult result) {
       abandon_change(
           id, make_error(ErrorCode::kTimeout, "the path was lost after it had preempted other tunnels: " +
                                                   result.reason->message));
+    } else if (setup.unanswered_preemption_count > 0) {
+      abandon_change(
+          id, make_error(ErrorCode::kTimeout, "the path was lost, and may have preempted other tunnels: " +
+                                                  result.reason->message));
     } else if (result.has_displaced_partner) {  // A refusal would promise that nothing has changed.
       abandon_change(
           id, make_error(ErrorCode::kTimeout, "the path was lost while the partner moved out of its way: " +

@@ -182,6 +182,9 @@ struct Setup : SetupGoal {
   bool has_truncated_search = false;    // Of that selection, whose failure then proves nothing.
   bool has_tried_suggestion = false;
   bool has_timed_out = false;
+  // The preempting attempts that have had neither a Resv nor a refusal. Their victims may have left
+  // unreported.
+  std::uint32_t unanswered_preemption_count = 0;
   std::vector<EdgeIndex> full_edges;         // All that have ever refused an attempt for their bandwidth.
   std::vector<EdgeIndex> unconfirmed_edges;  // Those of the latest ledger queries.
   std::uint32_t refusal_confirmation_count = 0;

@@ -76,6 +76,7 @@ void SetupSignaler::send_path(Setup& setup, SelectedPath path) {
   setup.lsp = make_lsp(setup, path, path.edges);
   setup.signals_standby = path.is_standby;
   ++attempt_count_;
+  setup.unanswered_preemption_count += path.admission == ReserveMode::kPreempt ? 1 : 0;
   setup.trace.queueing = setup.trace.attempt_count++ == 0 ? get_now() - setup.started : setup.trace.queueing;
   setup.trace.used_plan =
       setup.route_source == RouteSource::kPlan && setup.lsp->route == setup.suggested_route;
@@ -153,7 +154,9 @@ PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedP
 
 bool SetupSignaler::record_resv(Setup& setup, ResvMessage resv) {
   Lsp& lsp = get_lsp(setup, resv.lsp);
-  --std::get<setup_state::Signaling>(setup.state).unanswered_count;
+  if (--std::get<setup_state::Signaling>(setup.state).unanswered_count == 0 && is_preempting(setup)) {
+    --setup.unanswered_preemption_count;
+  }
   clear_pending_edges(setup);
   if (!resv.recorded_route.empty()) {  // A detour used another router's TED.
     record_detour(lsp, resv.recorded_route);
@@ -188,6 +191,7 @@ void SetupSignaler::record_detour(const Lsp& lsp, const Route& recorded_route) {
 
 void SetupSignaler::record_path_error(Setup& setup, const PathErrMessage& error) {
   const Lsp& lsp = get_lsp(setup, error.lsp);
+  setup.unanswered_preemption_count -= is_preempting(setup) && error.reason != ReasonCode::kLinkDown ? 1 : 0;
   record_detour(lsp, error.recorded_route);
   const EdgeIndex edge = ted_.record_path_error(lsp.edges, error);
   if (setup.last_attempt < diversity_.get_release_time(setup)) {

@@ -51,6 +51,24 @@ TEST_P(PreemptionCascade, ThroughAllPrioritiesConvergesInTime) {
 }
 
 // While the notice travels to a, the preemption of d/large frees 900 Mbit/s on bc2.
+// The cut loses the Resv and the list of victims. A refusal would promise that nothing has changed.
+TEST_F(Preemption, RequestIsNotRefusedIfACutMayHideItsVictims) {
+  start_network({{.name = "ab", .delay = 100ms}, {.name = "bc", .delay = 100ms}, {"cz"}});
+  add_tunnel("c/victim", {.tail_end = "z", .bandwidth_mbps = 600});
+  wait_for_convergence();
+  const TunnelSpec spec{.tail_end = "z", .bandwidth_mbps = 600, .priority = 0};
+  const PendingReply reply = submit_put("a/high", spec);
+  while (get_down_count("c/victim") == 0 && !reply->has_value()) {
+    run_for(10ms);
+  }
+
+  cut_link("ab");
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "timeout");
+  EXPECT_TRUE(get_tunnel("c/victim").is_up);
+  EXPECT_EQ(get_outcome(put_tunnel("a/high", spec)), "refused: unreachable");
+}
+
 // "a/high" claims "a/first" on "ab", and "v/second" on "bz". The notice of "v/second" leaves b while
 // "a/first" still fills "bz2".
 TEST_F(Preemption, VictimUsesTheBandwidthThatAnotherVictimFrees) {
