@@ -7,6 +7,7 @@
 
 #include "daemon/http/background_worker.h"
 #include "daemon/http/endpoints.h"
+#include "formats/api/target.h"
 #include "formats/config/secrets.h"
 
 namespace pomona {
@@ -89,6 +90,15 @@ class HttpServer::Service : public HttpService {
 
   [[nodiscard]] bool is_health_check(std::string_view target) const override {
     return target == "/v1/status" || target == "/v1/ping" || target == "/metrics";
+  }
+
+  // The calls of a forwarder, whose switch stops forwarding without them.
+  [[nodiscard]] bool is_critical_call(std::string_view target) const override {
+    if (!target.starts_with("/v1/events?")) {
+      return target == "/v1/forwarding" || target.starts_with("/v1/forwarding/");
+    }
+    auto parsed = parse_target(target);
+    return parsed && parsed->parameters["kind"] == "forwarding";
   }
 
   void report_problem(ClientProblem problem, std::string_view message) override {

@@ -34,6 +34,8 @@ constexpr Duration kMaxRequestGap = std::chrono::seconds(1);
 constexpr int kBacklogYieldCount = 16;
 // For each kind of access: the bytes of large bodies and snapshots at which further ones are refused.
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20U;
+// For critical calls, beyond the limit. A forwarder uses up to four, and as many while it reconnects.
+constexpr std::ptrdiff_t kReservedConnectionCount = 16;
 // After a request or a response of this size, freed memory is returned to the system.
 constexpr std::size_t kLargeTransferBytes = std::size_t{256} << 10U;
 
@@ -136,7 +138,7 @@ HttpConnection::EvictionRank HttpConnection::get_eviction_rank(Clock::time_point
 bool HttpConnection::admit_connection(Access access) {
   std::vector<HttpConnection*> competitors = server_->connections;
   std::erase_if(competitors, [&](const HttpConnection* other) {
-    return (other->access_ == Access::kNone) != (access == Access::kNone);
+    return other->is_reserved_ || (other->access_ == Access::kNone) != (access == Access::kNone);
   });
   while (competitors.size() >= get_connection_limit(server_->settings)) {
     // A displacement admits a request, which takes far longer than a refusal. So while connections wait to be
@@ -161,10 +163,17 @@ bool HttpConnection::admit_connection(Access access) {
   return true;
 }
 
+bool HttpConnection::has_reserved_slot() const {
+  return is_reserved_ || std::ranges::count_if(server_->connections, &HttpConnection::is_reserved_) <
+                             kReservedConnectionCount;
+}
+
 bool HttpConnection::is_memory_exhausted() const {
   std::size_t held_bytes = 0;
   for (const HttpConnection* other : server_->connections) {
-    held_bytes += other != this && other->access_ == access_ ? other->held_bytes_ : 0;
+    if (other != this && other->access_ == access_ && other->is_reserved_ == is_reserved_) {
+      held_bytes += other->held_bytes_;
+    }
   }
   return held_bytes >= kMaxHeldBytes;
 }
@@ -190,6 +199,7 @@ HttpConnection::Task<> HttpConnection::serve_requests() {
   }
   // It no longer counts among the connections with a token.
   access_ = Access::kNone;
+  is_reserved_ = false;
   activity_ = Activity::kClosing;
   timeout_timer_.set_timeout(kLingerTime);
   stream_.shut_down_sending([self = shared_from_this()](error_code /*error*/) {});
@@ -307,10 +317,13 @@ HttpConnection::Refusal HttpConnection::admit_request(const RequestParser& parse
     report_problem(ClientProblem::kAccessDenied, "refused a request without valid credentials");
     return std::move(granted.error());
   }
-  if (access_ == Access::kNone && *granted != Access::kNone && !admit_connection(*granted)) {
-    const boost::beast::string_view target = parser.get().target();
+  const std::string_view target(parser.get().target().data(), parser.get().target().size());
+  const bool is_reserved =
+      *granted == Access::kAdmin && server_->service->is_critical_call(target) && has_reserved_slot();
+  const bool is_admitted = is_reserved || (access_ != Access::kNone && !is_reserved_);
+  if (!is_admitted && *granted != Access::kNone && !admit_connection(*granted)) {
     if (parser.get().method() == http::verb::get && parser.is_done() &&
-        server_->service->is_health_check({target.data(), target.size()})) {
+        server_->service->is_health_check(target)) {
       health_check_access_ = *granted;
       return std::nullopt;
     }
@@ -322,6 +335,7 @@ HttpConnection::Refusal HttpConnection::admit_request(const RequestParser& parse
     return make_retry_response("too_many_connections", describe_connection_limit(server_->settings));
   }
   access_ = *granted == Access::kNone ? access_ : *granted;
+  is_reserved_ = is_reserved;
   return std::nullopt;
 }
 

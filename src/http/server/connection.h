@@ -80,6 +80,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   // An admin's connection that became idle after `active_since` ranks as a request in progress.
   [[nodiscard]] EvictionRank get_eviction_rank(Clock::time_point active_since) const;
   bool admit_connection(Access access);
+  [[nodiscard]] bool has_reserved_slot() const;
   [[nodiscard]] bool is_memory_exhausted() const;
 
   void spawn_task(Task<> task);
@@ -116,6 +117,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   bool is_closed_ = false;
   bool has_turn_ = false;
   Access access_ = Access::kNone;  // Of the last request that had a token.
+  bool is_reserved_ = false;       // That request was a critical call, and got a reserved connection.
   Activity activity_ = Activity::kBusy;
   Clock::time_point idle_time_;  // When it last became idle.
 

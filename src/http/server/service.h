@@ -96,6 +96,9 @@ class HttpService {
   // Whether a GET of `target` is small and quick. It is then served beyond the limit of connections with a
   // token.
   [[nodiscard]] virtual bool is_health_check(std::string_view /*target*/) const { return false; }
+  // Whether an admin's request for `target` may use the reserved connections, which other clients can neither
+  // displace nor keep from their memory.
+  [[nodiscard]] virtual bool is_critical_call(std::string_view /*target*/) const { return false; }
   // For the operator's log.
   virtual void report_problem(ClientProblem /*problem*/, std::string_view /*message*/) {}
 };

@@ -71,6 +71,10 @@ struct EchoService : HttpService {
 
   [[nodiscard]] bool is_health_check(std::string_view target) const override { return target == "/health"; }
 
+  [[nodiscard]] bool is_critical_call(std::string_view target) const override {
+    return target == "/critical";
+  }
+
   void report_problem(ClientProblem problem, std::string_view /*message*/) override {
     problems.push_back(problem);
   }
@@ -233,6 +237,37 @@ TEST_F(Listener, ServesAHealthCheckWithATokenBeyondTheLimit) {
   }
   EXPECT_THAT(receive_header(open_socket(make_header("GET /health", ""))), StartsWith("HTTP/1.1 401"));
   EXPECT_THAT(receive_header(open_socket(make_header("PUT /health", "admin"))), StartsWith("HTTP/1.1 503"));
+}
+
+TEST_F(Listener, CriticalCallsHaveReservedConnections) {
+  settings.max_connections = 1;
+  const std::string critical_call = make_header("GET /critical", "admin");
+  tcp::socket& reserved_socket = open_socket(critical_call);
+  ASSERT_THAT(receive_header(reserved_socket), StartsWith("HTTP/1.1 200"));
+  open_socket(make_header("GET /hold", "admin"));
+  run_until([&] { return service->requests.size() == 2; });
+
+  send_bytes(reserved_socket, critical_call);
+  EXPECT_THAT(receive_header(reserved_socket), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(receive_header(open_socket(make_header("GET /critical", "reader"))),
+              StartsWith("HTTP/1.1 503"));
+  for (int reserved_count = 1; reserved_count < 16; ++reserved_count) {
+    EXPECT_THAT(receive_header(open_socket(critical_call)), StartsWith("HTTP/1.1 200"));
+  }
+  EXPECT_THAT(receive_header(open_socket(critical_call)), StartsWith("HTTP/1.1 503"));
+  send_bytes(reserved_socket, make_header("GET /", "admin"));
+  EXPECT_THAT(receive_header(reserved_socket), StartsWith("HTTP/1.1 503"));
+}
+
+TEST_F(Listener, CriticalCallsHaveTheirOwnMemory) {
+  settings.max_body_bytes = kLargeBodyBytes;
+  open_socket(make_header("PUT /hold", "admin", fmt::format("Content-Length: {}\r\n", kLargeBodyBytes)) +
+              std::string(kLargeBodyBytes, 'x'));
+  run_until([&] { return !service->requests.empty(); });
+  receive_header(open_socket(make_header("GET /", "admin")));
+  EXPECT_TRUE(service->requests.back().is_memory_exhausted);
+  receive_header(open_socket(make_header("GET /critical", "admin")));
+  EXPECT_FALSE(service->requests.back().is_memory_exhausted);
 }
 
 // A pass serves each busy connection at most once, so their requests count the passes.
