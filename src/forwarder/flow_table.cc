@@ -171,10 +171,13 @@ std::optional<std::string> FlowTable::find_link(const std::string& name) const {
              : std::nullopt;
 }
 
-bool FlowTable::needs_port(const std::string& name) const {
+bool FlowTable::needs_port(const std::string& name, bool includes_lingering) const {
   const auto uses_port = [&](const auto& element) { return get_port_name(element.second) == name; };
   return (name == options_.host_port && !tunnels_by_prefix_.empty()) ||
-         std::ranges::any_of(tunnel_entries_, uses_port) || std::ranges::any_of(label_entries_, uses_port);
+         std::ranges::any_of(tunnel_entries_, uses_port) ||
+         std::ranges::any_of(label_entries_, [&](const auto& element) {
+           return uses_port(element) && (includes_lingering || !linger_ends_.contains(element.first));
+         });
 }
 
 const std::set<std::string>& FlowTable::update_missing_ports(const PortNumbers& ports) {

@@ -47,7 +47,7 @@ class FlowTable {
   [[nodiscard]] std::vector<openflow::FlowChange> take_changes(const PortNumbers& ports, bool includes_all);
   // Returns the link that would use the port `name`, if any.
   [[nodiscard]] std::optional<std::string> find_link(const std::string& name) const;
-  [[nodiscard]] bool needs_port(const std::string& name) const;
+  [[nodiscard]] bool needs_port(const std::string& name, bool includes_lingering = true) const;
   // Returns the ports that take_changes has missed, and that an entry still needs.
   [[nodiscard]] const std::set<std::string>& update_missing_ports(const PortNumbers& ports);
 

@@ -12,6 +12,8 @@ constexpr std::size_t kMaxExpiriesPerRound = FlowReconciler::kMaxBundleSize / 2;
 constexpr Duration kMinLeaseDelayAllowance = std::chrono::milliseconds(500);
 // After a cut, the router removes the entries of the link, and they linger, within this time.
 constexpr Duration kPortDownTimeout = std::chrono::seconds(5);
+// The precision of the outage records.
+constexpr Duration kMinReportedDropTime = std::chrono::milliseconds(200);
 // Beyond this number between two confirmations, another program undoes each correction, so rounds are paced.
 constexpr std::size_t kMaxCorrectionCount = 100;
 constexpr Duration kPacedRoundInterval = std::chrono::milliseconds(100);
@@ -39,6 +41,7 @@ void SwitchProgrammer::handle_disconnected() {
   port_names_.clear();
   ports_.clear();
   port_down_times_.clear();
+  drop_start_times_.clear();
 }
 
 std::string SwitchProgrammer::take_output(TimePoint now) {
@@ -75,6 +78,7 @@ void SwitchProgrammer::start_round(TimePoint now) {
 // Open vSwitch counts a hard timeout from the moment at which it adds the flow to the open bundle. So the
 // answer to a request behind that flow bounds the end of the lease, however late the commit is.
 bool SwitchProgrammer::start_step(TimePoint now) {
+  step_start_time_ = now;
   if (!round_->bundles.empty()) {
     state_ = State::kCommitting;
     output_ += openflow::encode_bundle(round_->bundles.front()) + openflow::encode_bundle_commit();
@@ -164,12 +168,18 @@ tl::expected<void, std::string> SwitchProgrammer::handle_message(const openflow:
 
 // A port that only goes down or up keeps its flows. Truncated names can be equal, and then name no port.
 void SwitchProgrammer::update_port(const openflow::Port& port, bool is_deleted, TimePoint now) {
+  const std::string old_name = std::exchange(port_names_[port.number], port.name);
   if (port.is_down && !is_deleted) {
     port_down_times_.try_emplace(port.number, now);
+    track_drops(port.number, now);
   } else {
     port_down_times_.erase(port.number);
+    if (const auto drop = drop_start_times_.extract(port.number);
+        drop && drop.mapped() + kMinReportedDropTime <= now &&
+        table_.needs_port(port.name, /*includes_lingering=*/false)) {
+      flapped_port_ = {port.name, now};
+    }
   }
-  const std::string old_name = std::exchange(port_names_[port.number], port.name);
   if (is_deleted) {
     port_names_.erase(port.number);
   } else if (old_name == port.name) {
@@ -183,6 +193,14 @@ void SwitchProgrammer::update_port(const openflow::Port& port, bool is_deleted, 
     } else {
       ports_.erase(name);
     }
+  }
+}
+
+void SwitchProgrammer::track_drops(openflow::PortNumber port, TimePoint now) {
+  if (table_.needs_port(port_names_.at(port), /*includes_lingering=*/false)) {
+    drop_start_times_.try_emplace(port, now);
+  } else {
+    drop_start_times_.erase(port);
   }
 }
 
@@ -234,6 +252,12 @@ std::string SwitchProgrammer::find_error(TimePoint now) {
   if (state_ == State::kDisconnected || state_ == State::kListing) {
     return {};
   }
+  if (state_ != State::kIdle && step_start_time_ + kEntryLingerTime < now) {
+    return "the switch does not answer in time";
+  }
+  for (const auto& [number, down_time] : port_down_times_) {
+    track_drops(number, now);
+  }
   if (const std::set<std::string>& ports = table_.update_missing_ports(ports_); !ports.empty()) {
     const std::string& port = *ports.begin();
     return fmt::format("the bridge has no port {}, so its traffic is dropped{}", port,
@@ -246,8 +270,12 @@ std::string SwitchProgrammer::find_error(TimePoint now) {
   for (const auto& [number, down_time] : port_down_times_) {
     if (const std::string& name = port_names_.at(number);
         down_time + kPortDownTimeout <= now && table_.needs_port(name)) {
+      drop_start_times_.erase(number);
       return fmt::format("the port {} is down, so its traffic is dropped", name);
     }
+  }
+  if (flapped_port_ && now < flapped_port_->second + kPortDownTimeout) {
+    return fmt::format("the port {} was down, and dropped its traffic", flapped_port_->first);
   }
   if (has_deferred_flows_) {
     return "a flow table of the switch is full, so the traffic of some tunnels is dropped; raise its "

@@ -28,8 +28,11 @@ class SwitchProgrammer {
   [[nodiscard]] std::optional<AcknowledgeForwarding> get_programmed_version() const {
     return programmed_version_;
   }
-  // Whether the switch was verified, and its lease renewed, since the last call.
-  [[nodiscard]] bool take_verification() { return std::exchange(has_verification_, false); }
+  // Whether the switch was verified, and its lease renewed, since the last call. While a port drops traffic,
+  // the result waits until the router has moved that traffic, or find_error reports it.
+  [[nodiscard]] bool take_verification() {
+    return drop_start_times_.empty() && std::exchange(has_verification_, false);
+  }
   // The number of flows in which other programs have made the switch differ since the last call.
   [[nodiscard]] std::size_t take_foreign_change_count() { return std::exchange(foreign_change_count_, 0); }
   // Returns the links whose ports exist, and have not stayed down.
@@ -51,6 +54,7 @@ class SwitchProgrammer {
   // Returns false if the round has no further step.
   bool start_step(TimePoint now);
   void update_port(const openflow::Port& port, bool is_deleted, TimePoint now);
+  void track_drops(openflow::PortNumber port, TimePoint now);
   tl::expected<void, std::string> handle_updates(const openflow::FlowUpdates& message);
   tl::expected<void, std::string> finish_lease(const openflow::FlowCounts& message, TimePoint now);
   tl::expected<void, std::string> handle_full_table(std::size_t change_index);
@@ -60,9 +64,14 @@ class SwitchProgrammer {
   State state_ = State::kDisconnected;
   std::optional<Round> round_;
   std::string output_;
+  TimePoint step_start_time_;
   std::map<openflow::PortNumber, std::string> port_names_;
   PortNumbers ports_;
   std::map<openflow::PortNumber, TimePoint> port_down_times_;
+  // Since when a port has been down although the router sends traffic through it, until that is an error.
+  std::map<openflow::PortNumber, TimePoint> drop_start_times_;
+  // The latest port that came up again before the router had moved its traffic, and when.
+  std::optional<std::pair<std::string, TimePoint>> flapped_port_;
   bool needs_all_flows_ = true;
   bool has_deferred_flows_ = false;  // At the end of the latest complete round.
 

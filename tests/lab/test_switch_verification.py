@@ -190,6 +190,15 @@ def test_check_names_a_port_that_is_down_and_a_new_router_without_a_forwarder(la
 
 
 @needs_switch
+def test_check_names_a_removed_forwarder_on_a_standby_path(lab, processes):
+    lab.run("tunnel", "add", "r0/protected", "--to", "r2", "--bandwidth", "100", "--protection", "standby",
+            "--prefix", "198.51.100.0/24")
+    processes.kill_process("r3", "forward")
+    assert lab.call_api("r3", "DELETE", "/v1/forwarding/switch")[0] == 204
+    assert "r3 has no forwarder" in lab.run("check", expected_status=1).stdout
+
+
+@needs_switch
 def test_a_foreign_flow_that_no_strict_deletion_matches_is_removed(lab):
     for table in range(4):
         run_in_switch(lab, "r1", "ovs-ofctl", "-O", "OpenFlow10", "add-flow", "bridge",

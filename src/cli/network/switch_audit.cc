@@ -33,8 +33,10 @@ std::vector<verify::Violation> list_missing_forwarders(const std::map<std::strin
   std::map<std::string_view, const TunnelView*> tunnels_by_link;
   for (const TunnelView& tunnel : network.tunnels) {
     if (!tunnel.spec.prefixes.empty()) {
-      for (const std::string& link : tunnel.path) {
-        tunnels_by_link.emplace(link, &tunnel);
+      for (const auto* path : {&tunnel.path, &tunnel.standby_path}) {
+        for (const std::string& link : *path) {
+          tunnels_by_link.emplace(link, &tunnel);
+        }
       }
     }
   }

@@ -106,6 +106,7 @@ Reply ForwardingTable::handle_report(ReportSwitch report) {
 
 void ForwardingTable::remove_switch() {
   switch_monitor_.remove_switch();
+  acknowledgment_count_ = 0;  // `pomona check` takes any other count for a forwarder.
   signaling_.set_forwarder_state(ForwarderState::kAbsent);
   if (is_publishing_) {
     publish_changes();

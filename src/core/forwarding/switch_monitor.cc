@@ -23,6 +23,8 @@ SwitchMonitor::SwitchMonitor(Context& context, const StoredState& stored_state)
   if (const auto table = stored_state.find(kSwitchTable);
       table != stored_state.end() && table->second.contains(kPresenceKey)) {
     switch_ = Switch{.report_deadline = context.now.monotonic + kMaxSwitchLag};
+    // The previous process may have awaited a report for this long.
+    unverified_since_ -= kSwitchReportTimeout;
   }
 }
 

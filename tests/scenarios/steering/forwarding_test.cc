@@ -399,6 +399,20 @@ TEST_F(Forwarding, TimeOnAnUnverifiedSwitchIsRecordedAlsoForAPathThatWasLeft) {
   EXPECT_EQ(std::chrono::round<std::chrono::seconds>(get_length("ending")), 20s);
 }
 
+TEST_F(Forwarding, TimeOnAnUnverifiedSwitchIncludesThatBeforeItsRouterCrashed) {
+  allow_violations("switch_unverified");
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/video", video);
+  report_switch("b");
+  run_for(9s);
+  submit_command("b", SetDrain{{DrainKind::kRouter, "b"}, true});
+  run_for(1s);
+  restart_router("b");
+  run_for(5s);
+  collect_periods();
+  EXPECT_GE(get_length("video"), 9s);
+}
+
 TEST_F(Forwarding, TimeOnAnUnverifiedSwitchIncludesThatBeforeARestartOfTheHeadEnd) {
   allow_violations("switch_unverified");
   start_diamond({1ms, 1ms, 1ms, 1ms});

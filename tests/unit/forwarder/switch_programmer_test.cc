@@ -97,6 +97,44 @@ TEST_F(SwitchProgrammerTest, PortThatStaysDownIsAnErrorWhileAnEntryNeedsIt) {
   programmer.get_table().set_entry({ForwardingAction::kSwap, {"b", "t"}, {}, 20, "east", 30});
   EXPECT_EQ(programmer.find_error(now + kEntryLingerTime), "");
   EXPECT_THAT(programmer.find_error(now + 1min), HasSubstr("the port east is down"));
+  now += 2min;
+  EXPECT_THAT(programmer.find_error(now), HasSubstr("the port east is down"));
+  deliver_message(openflow::PortStatus{{2, "east"}});
+  EXPECT_EQ(programmer.find_error(now), "");
+}
+
+TEST_F(SwitchProgrammerTest, PortThatDropsTrafficAndReturnsIsAnError) {
+  commit_lease();
+  programmer.get_table().set_entry({ForwardingAction::kSwap, {"b", "t"}, {}, 20, "east", 30});
+  deliver_message(openflow::PortStatus{{2, "east", /*is_down=*/true}});
+  deliver_message(openflow::BundleCommitted{});
+  now += 4s;
+  EXPECT_EQ(programmer.find_error(now), "");
+  EXPECT_FALSE(programmer.take_verification());
+  deliver_message(openflow::PortStatus{{2, "east"}});
+  EXPECT_THAT(programmer.find_error(now + 4s), HasSubstr("the port east was down"));
+  EXPECT_EQ(programmer.find_error(now + 5s), "");
+}
+
+TEST_F(SwitchProgrammerTest, PortWhoseTrafficTheRouterHasMovedIsNoError) {
+  commit_lease();
+  const ForwardingEntry entry{ForwardingAction::kSwap, {"b", "t"}, {}, 20, "east", 30};
+  programmer.get_table().set_entry(entry);
+  deliver_message(openflow::PortStatus{{2, "east", /*is_down=*/true}});
+  programmer.get_table().remove_entry(entry, now);
+  now += 1s;
+  EXPECT_EQ(programmer.find_error(now), "");
+  EXPECT_TRUE(programmer.take_verification());
+  programmer.get_table().set_entry(entry);
+  deliver_message(openflow::PortStatus{{2, "east"}});
+  EXPECT_EQ(programmer.find_error(now), "");
+}
+
+TEST_F(SwitchProgrammerTest, SwitchThatDoesNotAnswerIsAnError) {
+  EXPECT_EQ(programmer.find_error(now + 2s), "");
+  EXPECT_THAT(programmer.find_error(now + 3s), HasSubstr("does not answer"));
+  commit_lease();
+  EXPECT_EQ(programmer.find_error(now + 3s), "");
 }
 
 TEST_F(SwitchProgrammerTest, EndlessCorrectionsArePacedAndReported) {
