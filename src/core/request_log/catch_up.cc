@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "core/request_log/epoch_history.h"
 #include "core/request_log/legacy_copy_adoption.h"
 #include "core/request_log/state_selection.h"
 
@@ -364,6 +365,7 @@ void CatchUp::write_recovered_state() {
     header.position.epoch = kRecoveredEmptyEpoch;
   }
   header.promised_epoch = epoch_;
+  header.epoch_starts.clear();  // The operator has given up every other branch.
   own_copy_.write_state(std::move(header));
   recovery_point_ = {get_clock_index(context_.now.wall), context_.now.monotonic};
   for (const ReadCopies copies = read_copies(); const ReadCopy& copy : copies.all) {
@@ -469,8 +471,10 @@ LogHeader CatchUp::make_state_header() const {
   header.format_version = kLogFormatVersion;
   header.network_id = get_network_id();
   header.generation = generation_;
+  header.is_tail_trusted = false;
   header.witnesses = witnesses_.get_lists();
   record_lineage(header, own_copy_.get_header());
+  record_epoch_start(header, mode_ == Mode::kRecovery ? LogHeader() : own_copy_.get_header());
   return header;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/request_log/epoch_history.h"
+
 namespace pomona {
 namespace {
 
@@ -130,7 +132,8 @@ void save_overwritten_entries(Context& context, const std::string& holder, const
       old_header.origin_epoch != 0
           ? old_header.origin_epoch == new_header.origin_epoch
           : contains_copy(new_header.position) || std::ranges::any_of(new_header.ancestors, contains_copy);
-  if (!old_header.has_state() || is_same_log) {
+  if (!old_header.has_state() ||
+      (is_same_log && !has_diverged(old_header, new_header) && !precedes_history(old_header, new_header))) {
     return;
   }
   OverwrittenEntries overwritten{.owner = owner};
@@ -151,8 +154,8 @@ void save_overwritten_entries(Context& context, const std::string& holder, const
       "log_entries_overwritten",
       fmt::format(
           "replaced {} saved requests of {} in a copy at epoch {}, and saved them as {} in the data "
-          "directory of {}. If that copy was outdated, delete them. If disks from before a rebuild of "
-          "the network have returned, restore them with `pomona apply`",
+          "directory of {}. If that copy was outdated, delete them. If disks from before a rebuild, or "
+          "of a cloned network, have replaced it, restore them with `pomona apply`",
           overwritten.values.size(), owner, old_header.position.epoch, overwritten.directory_name, holder));
   context.write_storage({});
   context.output.storage_writes.back().overwritten_entries = std::move(overwritten);

@@ -36,8 +36,8 @@ std::optional<std::string> find_origin_conflict(const ReadCopies& copies, const 
 std::optional<std::string> find_future_epoch_conflict(const ReadCopies& copies, const LogHeader& selected);
 
 // Call this before the write that replaces the copy with `old_header` by the state with `new_header`. Unless
-// an origin or the state's ancestors show that both are of one log, `holder` saves a backup of the requests
-// that `new_entries` lacks or changes.
+// an origin or the state's ancestors show that both are of one branch of one log, `holder` saves a backup of
+// the requests that `new_entries` lacks or changes.
 void save_overwritten_entries(Context& context, const std::string& holder, const std::string& owner,
                               const LogHeader& old_header, const LogView& old_entries,
                               const LogHeader& new_header, const LogView& new_entries);

@@ -14,6 +14,25 @@ constexpr std::size_t kAppendFrameBytes = std::size_t{64} << 10U;
 constexpr std::size_t kUpdateOverheadBytes = 20;  // Tags, lengths and the index.
 static_assert(2 * (kAppendFrameBytes + kMaxLogEntryBytes) <= kMaxFrameBytes, "an append must fit in a frame");
 
+using WirePositions = google::protobuf::RepeatedPtrField<wire::LogPosition>;
+
+void encode_positions(const std::vector<LogPosition>& positions, WirePositions& messages) {
+  messages.Clear();
+  for (const LogPosition& position : positions) {
+    wire::LogPosition& message = *messages.Add();
+    message.set_epoch(position.epoch);
+    message.set_index(position.index);
+  }
+}
+
+std::vector<LogPosition> decode_positions(const WirePositions& messages) {
+  std::vector<LogPosition> positions;
+  for (const wire::LogPosition& message : messages) {
+    positions.push_back({message.epoch(), message.index()});
+  }
+  return positions;
+}
+
 void assign_known_fields(const LogHeader& header, wire::LogHeader& message) {
   message.set_promised_epoch(header.promised_epoch);
   message.set_epoch(header.position.epoch);
@@ -29,12 +48,9 @@ void assign_known_fields(const LogHeader& header, wire::LogHeader& message) {
                                               header.accepted_replicas.end());
   message.set_has_accepted_empty_set(header.has_accepted_empty_set);
   message.set_commit_index(header.commit_index);
-  message.clear_ancestors();
-  for (const LogPosition& position : header.ancestors) {
-    wire::LogPosition& ancestor = *message.add_ancestors();
-    ancestor.set_epoch(position.epoch);
-    ancestor.set_index(position.index);
-  }
+  encode_positions(header.ancestors, *message.mutable_ancestors());
+  encode_positions(header.epoch_starts, *message.mutable_epoch_starts());
+  message.set_is_tail_trusted(header.is_tail_trusted);
   const WitnessLists& witnesses = header.witnesses;
   message.mutable_witnesses()->Assign(witnesses.current.begin(), witnesses.current.end());
   message.mutable_former_witnesses()->Assign(witnesses.former.begin(), witnesses.former.end());
@@ -97,10 +113,6 @@ Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t p
         fmt::format("invalid position: promised_epoch {}, replica_set_epoch {}, epoch {}, index {}",
                     message.promised_epoch(), message.replica_set_epoch(), message.epoch(), message.index()));
   }
-  std::vector<LogPosition> ancestors;
-  for (const wire::LogPosition& ancestor : message.ancestors()) {
-    ancestors.push_back({ancestor.epoch(), ancestor.index()});
-  }
   return LogHeader{
       .promised_epoch = message.promised_epoch(),
       .position = {message.epoch(), message.index()},
@@ -114,7 +126,9 @@ Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t p
       .accepted_replicas = {message.accepted_replicas().begin(), message.accepted_replicas().end()},
       .has_accepted_empty_set = message.has_accepted_empty_set(),
       .commit_index = std::min(message.commit_index(), message.index()),
-      .ancestors = std::move(ancestors),
+      .ancestors = decode_positions(message.ancestors()),
+      .epoch_starts = decode_positions(message.epoch_starts()),
+      .is_tail_trusted = message.is_tail_trusted(),
       .witnesses = {{message.witnesses().begin(), message.witnesses().end()},
                     {message.former_witnesses().begin(), message.former_witnesses().end()},
                     {message.former_replicas().begin(), message.former_replicas().end()}},

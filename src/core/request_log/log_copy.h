@@ -49,9 +49,12 @@ struct LogHeader {
   std::uint64_t origin_epoch = 0;
   // The sorted set of a pending change that the ready owner accepted, if it lacks a majority of `replicas`.
   ReplicaNames accepted_replicas;
-  bool has_accepted_empty_set = false;  // Stands for an empty `accepted_replicas`.
-  std::uint64_t commit_index = 0;       // Every entry up to this index is committed. Later ones may be.
-  std::vector<LogPosition> ancestors;   // The latest states without an origin that this state continues.
+  bool has_accepted_empty_set = false;    // Stands for an empty `accepted_replicas`.
+  std::uint64_t commit_index = 0;         // Every entry up to this index is committed. Later ones may be.
+  std::vector<LogPosition> ancestors;     // The latest states without an origin that this state continues.
+  std::vector<LogPosition> epoch_starts;  // Of the latest epochs since a recovery, latest first.
+  // Only in the own copy: the entries after `commit_index` may have been acknowledged.
+  bool is_tail_trusted = false;
   WitnessLists witnesses;
   std::string unknown_fields;  // Those of a later release, encoded.
 

@@ -183,7 +183,9 @@ void LogOwner::advance_commit_index() {
     std::ranges::sort(synced_indexes, std::greater());
     commit_index = std::min(commit_index, synced_indexes[get_majority_count(sessions.size()) - 1]);
   }
-  own_copy_.commit_updates(commit_index);
+  if (commit_index > own_copy_.get_commit_index() && own_copy_.prepare_commit()) {
+    own_copy_.commit_updates(commit_index);
+  }
 }
 
 void LogOwner::run_timers() {
@@ -197,7 +199,7 @@ void LogOwner::run_timers() {
   if (write_deadline_ <= context_.now.monotonic) {
     write_appends();
   }
-  own_copy_.write_due_commit_index();
+  own_copy_.write_due_header();
 }
 
 void LogOwner::write_appends() {
@@ -218,7 +220,7 @@ void LogOwner::write_appends() {
 TimePoint LogOwner::get_next_deadline() const {
   TimePoint deadline = std::min(
       catch_up_.is_established() && !is_leaving_majority() ? write_deadline_ : catch_up_.get_next_deadline(),
-      own_copy_.get_commit_index_deadline());
+      own_copy_.get_header_deadline());
   for (const ReplicaSession& session : membership_.get_sessions()) {
     deadline = std::min(deadline, session.get_next_deadline());
   }

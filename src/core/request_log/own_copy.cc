@@ -86,6 +86,8 @@ void OwnCopy::write_state(LogHeader header) {
                              LogView(copy_.entries, &staged_->changes), header, LogView(copy_.entries));
   }
   copy_.header = std::move(header);
+  copy_.header.is_tail_trusted = true;
+  tail_deadline_ = kNever;
   storage_.write_entries(copy_, std::exchange(staged_, std::nullopt).value_or(ReceivedState()).changes);
   track_last_write();
 }
@@ -105,8 +107,40 @@ void OwnCopy::write_updates(std::vector<LogUpdate> updates) {
   }
 }
 
-void OwnCopy::write_due_commit_index() {
-  if (commit_index_deadline_ <= context_.now.monotonic) {
+std::uint64_t OwnCopy::get_trusted_index() const {
+  const LogHeader& stored = get_stored_header();
+  const bool is_trusted = stored.is_tail_trusted && stored.position.epoch == copy_.header.position.epoch;
+  return std::max(copy_.header.commit_index, is_trusted ? stored.position.index : 0);
+}
+
+// An acknowledgment does not wait for the sync of the commit index. So the disk records the rare opposite:
+// that its last updates lack their quorum.
+void OwnCopy::start_tail_timeout() {
+  // On slow disks, the two further syncs would make ordinary writes time out.
+  constexpr Duration kMaxQuorumWait = std::chrono::seconds(1);
+  if (copy_.header.is_tail_trusted && !uncommitted_updates_.empty() &&
+      uncommitted_updates_.front().index <= synced_index_) {
+    tail_deadline_ =
+        std::min(tail_deadline_, context_.now.monotonic + kMaxQuorumWait + 2 * last_sync_duration_);
+  }
+}
+
+bool OwnCopy::prepare_commit() {
+  if (!std::exchange(copy_.header.is_tail_trusted, true)) {
+    storage_.write_changes(copy_.header);
+    tail_sequence_ = storage_.get_last_sequence();
+    track_last_write();
+  }
+  tail_deadline_ = kNever;
+  return is_synced() || unsynced_writes_.front().sequence > tail_sequence_;
+}
+
+void OwnCopy::write_due_header() {
+  if (get_header_deadline() <= context_.now.monotonic) {
+    if (tail_deadline_ <= context_.now.monotonic) {
+      tail_deadline_ = kNever;
+      copy_.header.is_tail_trusted = false;
+    }
     storage_.write_changes(copy_.header);
     track_last_write();
   }
@@ -124,9 +158,11 @@ void OwnCopy::handle_storage_synced(std::uint64_t sequence) {
     last_sync_duration_ = context_.now.monotonic - unsynced_writes_.front().start_time;
     unsynced_writes_.pop_front();
   }
+  start_tail_timeout();
 }
 
 void OwnCopy::commit_updates(std::uint64_t last_index) {
+  tail_deadline_ = last_index > commit_index_ ? kNever : tail_deadline_;
   commit_index_ = std::max(commit_index_, last_index);
   if (std::exchange(copy_.header.commit_index, commit_index_) != commit_index_) {
     // An append would wait for the sync of the commit index. One that follows within that time carries it.
@@ -138,6 +174,7 @@ void OwnCopy::commit_updates(std::uint64_t last_index) {
     apply_update(copy_.entries, std::move(uncommitted_updates_.front()));
     uncommitted_updates_.pop_front();
   }
+  start_tail_timeout();
   if (written_changes_.size() > 2 * uncommitted_updates_.size()) {
     written_changes_.clear();
     for (const LogUpdate& update : uncommitted_updates_) {

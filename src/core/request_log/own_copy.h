@@ -48,10 +48,18 @@ class OwnCopy {
   // The indexes of `updates` increase, and exceed the header's.
   void write_updates(std::vector<LogUpdate> updates);
   void handle_storage_synced(std::uint64_t sequence);
+  // Returns false until the disk says that the uncommitted updates may be acknowledged. That takes a write
+  // only if they have waited long for their quorum.
+  bool prepare_commit();
   void commit_updates(std::uint64_t last_index);
-  // Writes the header, if no other write has included the commit index by its deadline.
-  void write_due_commit_index();
-  [[nodiscard]] TimePoint get_commit_index_deadline() const { return commit_index_deadline_; }
+  // Writes the header, if no other write has included the commit index by its deadline, or if synced updates
+  // have waited long for their quorum.
+  void write_due_header();
+  [[nodiscard]] TimePoint get_header_deadline() const {
+    return std::min(commit_index_deadline_, tail_deadline_);
+  }
+  // The index up to which the entries of a start may have been acknowledged.
+  [[nodiscard]] std::uint64_t get_trusted_index() const;
 
  private:
   struct UnsyncedWrite {
@@ -61,6 +69,7 @@ class OwnCopy {
   };
 
   void track_last_write();
+  void start_tail_timeout();
 
   Context& context_;
   std::string name_;
@@ -76,6 +85,8 @@ class OwnCopy {
   std::uint64_t commit_index_ = 0;
   Duration last_sync_duration_{};
   TimePoint commit_index_deadline_ = kNever;
+  TimePoint tail_deadline_ = kNever;
+  std::uint64_t tail_sequence_ = 0;  // Of the last write of prepare_commit().
 };
 
 }  // namespace pomona

@@ -12,6 +12,8 @@ namespace pomona {
 inline constexpr std::uint64_t kRecoveryEpochOffset = std::uint64_t{1} << 44U;
 // The epoch of the state of a recovery that has found no copy, until a majority has stored it.
 inline constexpr std::uint64_t kRecoveredEmptyEpoch = 1;
+// The number of lost disks that a log tolerates.
+inline constexpr std::size_t kMaxOldDiskCount = 2;
 
 struct ReadCopy : LogHeader {
   std::string replica;        // Empty for the own copy.

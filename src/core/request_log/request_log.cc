@@ -128,6 +128,10 @@ std::uint64_t RequestLog::get_known_commit_index() const {
   return owner_->get_copy().get_header().commit_index;
 }
 
+std::uint64_t RequestLog::get_trusted_index() const {
+  return owner_->get_copy().get_trusted_index();
+}
+
 std::optional<CommandError> RequestLog::find_read_error() const {
   std::optional<CommandError> error = owner_->find_read_error();
   // A disk that fails during catch-up is the cause, and the message names it.

@@ -71,6 +71,9 @@ class RequestLog {
   [[nodiscard]] std::uint64_t get_commit_index() const;
   // The same once is_ready(). Before that, the index up to which get_entries() is known to be committed.
   [[nodiscard]] std::uint64_t get_known_commit_index() const;
+  // Before is_ready(): the index up to which get_entries() may have been acknowledged. It includes the
+  // entries that had only just been synced at a crash, which catch-up commits unless the disk is old.
+  [[nodiscard]] std::uint64_t get_trusted_index() const;
 
   // Whether catch-up has found that the own disk was older than the last start had left it.
   [[nodiscard]] bool was_disk_outdated() const;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <tuple>
 
+#include "core/request_log/epoch_history.h"
 #include "core/request_log/legacy_copy_adoption.h"
 
 namespace pomona {
@@ -125,7 +126,6 @@ std::string describe_holders(const std::vector<std::string>& holders) {
 // one. A log that starts empty has no record of its predecessor, so only the disks can show the order: at
 // most kMaxOldDiskCount are old, and a replica on an old disk is not caught up.
 bool may_be_current_log(const ReadCopies& copies, const LogHeader& other, const LogHeader& selected) {
-  constexpr std::size_t kMaxOldDiskCount = 2;
   // A log without a network_id has states without an origin from before its upgrade.
   const bool is_identified = other.origin_epoch != 0 || other.get_provenance() == Provenance::kNetworkId;
   if (!other.has_state() || !selected.has_state() || !is_identified || selected.shares_origin_with(other)) {
@@ -256,8 +256,8 @@ std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const Lo
   if (auto risk = find_foreign_own_copy(copies, network_id)) {
     return risk;
   }
-  for (const auto find_risk :
-       {find_copy_before_rebuild, find_content_conflict, find_origin_conflict, find_future_epoch_conflict}) {
+  for (const auto find_risk : {find_copy_before_rebuild, find_content_conflict, find_origin_conflict,
+                               find_future_epoch_conflict, find_diverged_copy}) {
     if (auto risk = find_risk(copies, selected)) {
       return risk;
     }

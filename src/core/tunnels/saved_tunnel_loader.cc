@@ -9,7 +9,7 @@ namespace pomona {
 void SavedTunnelLoader::start_loading() {
   phase_ = Phase::kRemoving;
   is_log_ready_ = log_.is_ready();
-  table_.set_loaded_commit_index(log_.get_known_commit_index());
+  table_.set_loaded_commit_index(log_.get_trusted_index());
   last_tunnel_.reset();
   last_key_.clear();
   run_due_steps();

@@ -86,7 +86,7 @@ def has_bug():
         names = [tunnel["name"] for tunnel in body.get("tunnels", [])]
         print(f"{former_replicas} became {replicas}; a answers {status} with",
               body.get("error", {}).get("message", names))
-        print(lab.run_cli("check", "--redundant").stdout)
+        print("backups:", sum(lab.read_log(router).count("log_entries_overwritten") for router in ROUTERS))
         return status == 200 and "second" not in names
 
 

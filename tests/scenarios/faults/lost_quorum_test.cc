@@ -47,6 +47,12 @@ TEST_F(LostQuorum, AcknowledgedTunnelPreempts) {
   EXPECT_EQ(get_status("a").up_tunnel_count, 1U);
 }
 
+TEST_F(LostQuorum, TunnelPreemptsAlthoughTheCrashFollowsItsAcknowledgmentAtOnce) {
+  add_tunnel("a/voice", voice_spec);
+  restart_without_quorum();
+  EXPECT_EQ(get_status("a").up_tunnel_count, 1U);
+}
+
 TEST_F(LostQuorum, UncommittedTunnelPreemptsNothing) {
   set_replica_disks(DiskHealth::kStalled);
   ASSERT_NE(get_outcome(put_tunnel("a/voice", voice_spec)), "ok");

@@ -21,5 +21,24 @@ TEST_F(RequestLogTest, SequentialWritesTakeOneSyncEach) {
   EXPECT_EQ(load_stored_copy(kOwner).header.commit_index, get_owner().get_commit_index());
 }
 
+TEST_F(RequestLogTest, EntryThatHasWaitedForItsQuorumCommitsOnlyOnceTheDiskTrustsItAgain) {
+  get_node("b").is_disk_stalled = get_node("c").is_disk_stalled = true;
+  append_entry("t1", "value");
+  run_for(std::chrono::milliseconds(900));
+  EXPECT_TRUE(load_stored_copy(kOwner).header.is_tail_trusted);
+  run_for(std::chrono::milliseconds(200));
+  EXPECT_FALSE(load_stored_copy(kOwner).header.is_tail_trusted);
+
+  get_node(kOwner).is_disk_stalled = true;
+  get_node("b").is_disk_stalled = false;
+  run_until_idle();
+  expect_committed_keys({});
+  get_node(kOwner).is_disk_stalled = false;
+  sync_oldest_write(kOwner);
+  expect_committed_keys({"t1"});
+  EXPECT_TRUE(load_stored_copy(kOwner).header.is_tail_trusted);
+  EXPECT_FALSE(load_stored_copy("a").header.is_tail_trusted);
+}
+
 }  // namespace
 }  // namespace pomona
