@@ -18,11 +18,33 @@ In a nearly full network, a tunnel then stays down although the earlier assignme
 Only the last was built. [The protocol](../docs/protocol/signaling.md#earlier-paths) has its rules. The earlier paths all fitted at one time, and each return leaves one LSP fewer off its earlier path, so the moves end.
 A standby follows the same rules. It is the one LSP that can be released without an outage, so it also gives way if it has nowhere to go.
 
+## Why tunnels still stayed down
+
+`StaggeredRestart.RarelyLeavesATunnelDown` fills random networks of 5 to 10 routers until most requests are refused, stops all routers or half of them, and starts each within 10 s.
+Half of the networks have one priority. The others have three, with protected tunnels and with victims that are already down.
+The first guess was that the failures were cycles, in which displaced tunnels hold each other's earlier paths. A replay of the final state showed that for only 24 of 275. In 243, a tunnel that had been down *before* the restart had come up, and such a tunnel has no path to return to.
+
+| Networks in which a tunnel stayed down | One priority, of 2,000 | Three priorities, of 2,000 |
+| --- | --- | --- |
+| Claims alone | 32 | 550 |
+| Tunnels that were down wait while a router is unreachable, and no last path is detoured | 25 | 148 |
+| A started tunnel also waits for the routers of its last path | 10 | 108 |
+| A tunnel that was down may still take its own last path (chosen) | 10 | 128 |
+
+If all routers stop and there is one priority, 1 of 1,000 networks remains, of 13.
+
+- **Detours.** A transit router detoured the attempt on a last path that was full, and so made the search that the hold-down forbids.
+- **The wait is 6 s after the last change.** On 2,000 networks, 90 failed with 6 s, 86 with 7.5 s and 85 with 10.5 s. A router may never return, and the tunnel, its standby 2 s later and their records must then fit into P4's 10 s.
+- **The wait first applied before the search.** The reason of a down tunnel then stayed stale, so it now applies to the path that the search has found.
+- **The last row** keeps the rule that a last path is taken at once. Without it, a victim waited 6 s after its preemptor's head-end had died.
+
 ## What remains
 
-Displaced tunnels that are up can hold each other's earlier paths. Such a cycle needs a break before the make, which only `apply BACKUP --return-to-paths` does. A tunnel first tries any path without claimed links, which ends some cycles.
+No rule can return every tunnel. A tunnel whose transit router stops must be rerouted within 2 s, and two of them can take each other's paths. Once a third one needs the rest of such a link, only a break before the make helps.
+A swap by the routers was designed and not built. It needs a proof, across head-ends, that the released tunnel gets its earlier path, and it takes a working tunnel down without a fault or a higher priority, which both checkers report as a violation.
+So only `apply BACKUP --return-to-paths` does that. With several priorities, most remaining tunnels are victims: a reroute or a reoptimization has given a tunnel of a higher priority a path by preemption.
 
-We restarted all routers of random, very full networks of 5 to 10 routers in the simulator, with random gaps. A tunnel stayed down in 68 of 1,000 networks. We did not measure 0.3.0 on them, and traced only a few of the 68.
-It was 52 while a standby on its own earlier path could be released too. That also took standby paths for tunnels that had been down for long, so it was dropped.
+## Releasing a standby
 
-The offers are compared link by link, and include LSPs that turn out to have nowhere to go. So a claim can still move a tunnel, or release a standby, in vain.
+An offer has two figures. The bandwidth of all displaced LSPs permits moves, which do no harm. The *assured* bandwidth counts only a standby that may be released, and an LSP whose own earlier path has room or assured offers.
+The owner relays its sum to the claimants, and a standby is released only once that covers every full link of the down tunnel. Two tunnels that count on the same offer can still both be wrong, but one of them then fits.

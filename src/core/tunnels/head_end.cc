@@ -84,7 +84,7 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& t
       lifecycle_(part_, signaling, queue_, diversity_, engine_, path_hints_, reviews_),
       loader_(part_, log, queue_, lifecycle_, path_hints_),
       moves_(part_, signaling, selector_, queue_, reviews_, hold_down_, lifecycle_),
-      recovery_(part_, link_claims_, queue_, reviews_, lifecycle_),
+      recovery_(part_, link_claims_, hold_down_, queue_, reviews_, lifecycle_),
       requests_(part_, log, groups_, queue_, lifecycle_, path_hints_),
       previewer_(part_, groups_, selector_),
       tracer_(part_, signaling) {}
@@ -150,6 +150,7 @@ void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.lost_edges.empty()) {
     handle_lost_edges(changes.lost_edges);
     queue_.handle_links_lost();
+    hold_down_.handle_links_lost();
   }
   if (const std::uint64_t version = ted_.get_graph().get_structure_version();
       std::exchange(structure_version_, version) != version) {
@@ -157,7 +158,7 @@ void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
   }
   // A router that starts counts as drained until it has a copy of its request log.
   if (!changes.gained_edges.empty() || changes.has_cleared_drain) {
-    hold_down_.handle_links_returned();
+    hold_down_.handle_links_returned(changes.gained_edges);
     recovery_.start_recovery();
     queue_.handle_topology_changed();
   } else if (changes.has_attribute_change) {

@@ -11,8 +11,11 @@ constexpr Duration kMinRelayInterval = std::chrono::milliseconds(50);
 // Two tunnels that hold each other's earlier paths would renew each other's claims.
 constexpr std::uint32_t kMaxClaimDepth = 8;
 
-// Only the releases of the highest priority add up.
+// Only the releases of the highest priority add up, and those that are useful go first.
 void merge_claim(LinkClaim& merged, const LinkClaim& claim) {
+  const auto get_rank = [](const LinkClaim& other) {
+    return std::pair(!other.is_release_useful, other.release_priority);
+  };
   merged.depth = claim.expiry > merged.expiry ? claim.depth : merged.depth;
   merged.expiry = std::max(merged.expiry, claim.expiry);
   merged.priority = std::min(merged.priority, claim.priority);
@@ -20,10 +23,11 @@ void merge_claim(LinkClaim& merged, const LinkClaim& claim) {
   if (claim.missing_mbps > 0 && (merged.missing_mbps == 0 || claim.missing_mbps < merged.missing_mbps)) {
     merged.missing_mbps = claim.missing_mbps;
   }
-  if (claim.release_mbps > 0 && claim.release_priority <= merged.release_priority) {
-    const Mbps earlier_mbps = claim.release_priority == merged.release_priority ? merged.release_mbps : 0;
-    merged.release_mbps = std::min(earlier_mbps + claim.release_mbps, kMaxMbps);
+  if (claim.release_mbps > 0 && get_rank(claim) <= get_rank(merged)) {
+    merged.release_mbps = std::min(
+        (get_rank(claim) == get_rank(merged) ? merged.release_mbps : 0) + claim.release_mbps, kMaxMbps);
     merged.release_priority = claim.release_priority;
+    merged.is_release_useful = claim.is_release_useful;
   }
 }
 
@@ -31,7 +35,18 @@ void merge_claim(LinkClaim& merged, const LinkClaim& claim) {
 void renew_claim(LinkClaim& merged, const LinkClaim& claim) {
   merged.release_mbps = merged.missing_mbps = 0;
   merged.release_priority = kStandbyClaimPriority;
+  merged.is_release_useful = false;
+  merged.assured_mbps = claim.assured_mbps;
   merge_claim(merged, claim);
+}
+
+// Whether `claim` must be sent, although `last` was sent for the same link.
+bool is_news(const LinkClaim& claim, const LinkClaim& last, TimePoint now) {
+  return claim.expiry >= last.expiry + kClaimRepeatInterval || claim.priority < last.priority ||
+         (claim.release_mbps > 0 && last.release_mbps == 0) ||
+         (claim.missing_mbps > 0 && last.missing_mbps == 0) ||
+         (now < claim.covered_until && last.covered_until <= now) || claim.assured_mbps > last.assured_mbps ||
+         (claim.is_release_useful && !last.is_release_useful);
 }
 
 }  // namespace
@@ -68,12 +83,12 @@ void LinkClaims::send_claim(EdgeIndex edge, const LinkClaim& claim) {
   }
 }
 
-void LinkClaims::send_offer(EdgeIndex edge, Mbps offered_mbps) {
+void LinkClaims::send_offer(EdgeIndex edge, const LinkOffer& offer) {
   LinkClaim* claim = find_claim(edge);
-  if (claim == nullptr || claim->missing_mbps == 0 || offered_mbps == 0) {
+  if (claim == nullptr || claim->missing_mbps == 0 || offer.offered_mbps == 0) {
     return;
   }
-  if (offered_mbps >= claim->missing_mbps) {
+  if (offer.offered_mbps >= claim->missing_mbps) {
     claim->covered_until = claim->expiry;
   }
   const auto [owner, link] = make_key(edge);
@@ -81,30 +96,39 @@ void LinkClaims::send_offer(EdgeIndex edge, Mbps offered_mbps) {
   wire::LinkClaim& message = *payload.mutable_link_claim();
   message.set_owner(to_integer(owner));
   message.set_link(to_integer(link));
-  message.set_offering_head_end(to_integer(table_.get_own_id()));
-  message.set_offered_mbps(static_cast<std::uint32_t>(std::min(offered_mbps, kMaxMbps)));
+  message.set_sender(to_integer(table_.get_own_id()));
+  message.set_offered_mbps(static_cast<std::uint32_t>(std::min(offer.offered_mbps, kMaxMbps)));
+  message.set_assured_mbps(static_cast<std::uint32_t>(std::min(offer.assured_mbps, kMaxMbps)));
   ted_.send_datagram(owner, payload);
 }
 
 void LinkClaims::handle_offer(const EdgeKey& key, const wire::LinkClaim& message) {
-  const RouterId head_end{message.offering_head_end()};
   const auto relayed = relayed_.find(key);
-  if (relayed == relayed_.end() || ted_.get_graph().find_node(head_end) == kNoNode) {
+  if (relayed == relayed_.end()) {
     return;
   }
-  offers_[{key, head_end}] = {message.offered_mbps(), get_now() + kLinkClaimLifetime};
-  if (const LinkClaim& claim = relayed->second; claim.covered_until <= get_now() && is_covered(key, claim)) {
+  Participant& participant = participants_[{key, RouterId{message.sender()}}];
+  participant.offer = {message.offered_mbps(), message.assured_mbps()};
+  participant.offer_expiry = get_now() + kLinkClaimLifetime;
+  LinkClaim claim = relayed->second;
+  apply_offers(key, claim);
+  if (get_now() < claim.expiry && is_news(claim, relayed->second, get_now())) {
     unrelayed_.try_emplace(key, claim);
   }
 }
 
-bool LinkClaims::is_covered(const EdgeKey& key, const LinkClaim& claim) const {
-  Mbps offered_mbps = 0;
-  for (auto offer = offers_.lower_bound({key, RouterId{}});
-       offer != offers_.end() && offer->first.first == key; ++offer) {
-    offered_mbps += get_now() < offer->second.expiry ? offer->second.bandwidth_mbps : 0;
+void LinkClaims::apply_offers(const EdgeKey& key, LinkClaim& claim) const {
+  LinkOffer total;
+  for (auto entry = participants_.lower_bound({key, RouterId{}});
+       entry != participants_.end() && entry->first.first == key; ++entry) {
+    if (const Participant& participant = entry->second; get_now() < participant.offer_expiry) {
+      total.offered_mbps += participant.offer.offered_mbps;
+      total.assured_mbps += participant.offer.assured_mbps;
+    }
   }
-  return claim.missing_mbps > 0 && offered_mbps >= claim.missing_mbps && get_now() < claim.expiry;
+  const bool is_covered = claim.missing_mbps > 0 && total.offered_mbps >= claim.missing_mbps;
+  claim.covered_until = is_covered ? claim.expiry : TimePoint::min();
+  claim.assured_mbps = std::min(total.assured_mbps, kMaxMbps);
 }
 
 bool LinkClaims::has_sent_claim(EdgeIndex edge) const {
@@ -120,7 +144,9 @@ LinkClaim* LinkClaims::find_claim(EdgeIndex edge) {
 void LinkClaims::handle_message(const wire::LinkClaim& message) {
   const EdgeKey key{RouterId{message.owner()}, LinkId{message.link()}};
   const EdgeIndex edge = find_edge(key);
-  if (edge == kNoEdge || (!message.is_relayed() && key.first != table_.get_own_id())) {
+  const RouterId sender{message.sender()};
+  if (edge == kNoEdge || (!message.is_relayed() && (key.first != table_.get_own_id() ||
+                                                    ted_.get_graph().find_node(sender) == kNoNode))) {
     return;
   }
   if (!message.is_relayed() && message.offered_mbps() > 0) {
@@ -134,11 +160,14 @@ void LinkClaims::handle_message(const wire::LinkClaim& message) {
       message.release_mbps(),
       message.release_priority(),
       message.missing_mbps()};
+  claim.is_release_useful = message.is_release_useful();
   if (!message.is_relayed()) {
+    participants_[{key, sender}].claim_expiry = claim.expiry;
     merge_claim(unrelayed_[key], claim);
     return;
   }
   claim.covered_until = message.is_covered() ? claim.expiry : TimePoint::min();
+  claim.assured_mbps = message.assured_mbps();
   LinkClaim& merged = received_[key];
   merged = get_now() < merged.expiry ? merged : LinkClaim();
   renew_claim(merged, claim);
@@ -152,24 +181,22 @@ LinkClaims::ClaimMap LinkClaims::select_news(ClaimMap claims, ClaimMap& sent) co
   absl::erase_if(claims, [&](const auto& entry) {
     const LinkClaim& claim = entry.second;
     const auto [last, is_new] = sent.insert(entry);
-    const bool is_news = is_new || claim.expiry >= last->second.expiry + kClaimRepeatInterval ||
-                         claim.priority < last->second.priority ||
-                         (claim.release_mbps > 0 && last->second.release_mbps == 0) ||
-                         (claim.missing_mbps > 0 && last->second.missing_mbps == 0) ||
-                         (get_now() < claim.covered_until && last->second.covered_until <= get_now());
-    if (is_news) {
+    const bool is_due = is_new || is_news(claim, last->second, get_now());
+    if (is_due) {
       renew_claim(last->second, claim);
     }
-    return !is_news;
+    return !is_due;
   });
   return claims;
 }
 
 void LinkClaims::queue_relays() {
   next_relay_time_ = get_now() + kMinRelayInterval;
-  absl::erase_if(offers_, [this](const auto& entry) { return entry.second.expiry <= get_now(); });
+  absl::erase_if(participants_, [this](const auto& entry) {
+    return std::max(entry.second.offer_expiry, entry.second.claim_expiry) <= get_now();
+  });
   for (auto& [key, claim] : unrelayed_) {
-    claim.covered_until = is_covered(key, claim) ? claim.expiry : TimePoint::min();
+    apply_offers(key, claim);
   }
   const ClaimMap claims = select_news(std::exchange(unrelayed_, {}), relayed_);
   if (claims.empty()) {
@@ -181,7 +208,12 @@ void LinkClaims::queue_relays() {
       users.emplace(hop.path.head_end, hop.get_out_link());
     }
   });
-  context_.budget.charge(hops_.size());
+  for (const auto& [key, participant] : participants_) {
+    if (claims.contains(key.first) && get_now() < participant.claim_expiry) {
+      users.emplace(key.second, key.first.second);
+    }
+  }
+  context_.budget.charge(hops_.size() + participants_.size());
   for (const auto& [head_end, link] : users) {
     const EdgeKey key{table_.get_own_id(), link};
     outbox_.push_back({head_end, key, claims.at(key), /*is_relayed=*/true});
@@ -219,6 +251,9 @@ void LinkClaims::run_due_work() {
     message.set_depth(claim.depth);
     message.set_missing_mbps(static_cast<std::uint32_t>(claim.missing_mbps));
     message.set_is_covered(get_now() < claim.covered_until);
+    message.set_assured_mbps(static_cast<std::uint32_t>(claim.assured_mbps));
+    message.set_is_release_useful(claim.is_release_useful);
+    message.set_sender(is_relayed ? 0 : to_integer(table_.get_own_id()));
     ted_.send_datagram(destination, payload);
   }
 }

@@ -8,6 +8,9 @@ namespace {
 // Longer than the 1 s after which a starting router without a quorum signals its tunnels.
 constexpr Duration kLinkUpHoldDown = std::chrono::milliseconds(1250);
 constexpr Duration kMaxHoldDown = std::chrono::seconds(3);
+// A tunnel that comes up after this wait still leaves the databases time to agree within P4's 10 s.
+constexpr Duration kAbsenceHoldDown = std::chrono::seconds(6);
+constexpr Duration kMaxAbsenceHoldDown = std::chrono::seconds(20);
 // Head-ends exchange no message about their setups, so only time can order the setups of two head-ends.
 constexpr Duration kMoveOrderInterval = std::chrono::milliseconds(75);
 
@@ -15,7 +18,84 @@ TimePoint compute_end_time(TimePoint held_since, TimePoint last_return_time) {
   return std::min(last_return_time + kLinkUpHoldDown, held_since + kMaxHoldDown);
 }
 
+const Route& get_last_route(const Setup& restoration) {
+  return restoration.tunnel->state.find<tunnel_state::Down>()->last_path.route;
+}
+
 }  // namespace
+
+void LinkUpHoldDown::handle_links_returned(std::span<const EdgeIndex> edges) {
+  if (last_return_time_ + kTopologySettlingTime <= get_now()) {
+    returned_links_.clear();
+  }
+  last_return_time_ = get_now();
+  // In a network that starts, no link has been lost.
+  for (const EdgeIndex edge : last_loss_time_ == TimePoint::min() ? edges.first(0) : edges) {
+    returned_links_[ted_.get_graph().get_details(edge).link] = get_now();
+  }
+}
+
+void LinkUpHoldDown::record_loss(TimePoint time) {
+  if (first_loss_time_ == TimePoint::min() ||
+      std::max(last_loss_time_, last_return_time_) + kAbsenceHoldDown <= time) {
+    first_loss_time_ = time;
+  }
+  last_loss_time_ = std::max(last_loss_time_, time);
+}
+
+bool LinkUpHoldDown::has_unreachable_router() const {
+  const Graph& graph = ted_.get_graph();
+  return std::ranges::any_of(graph.get_nodes(), [&](const Node& node) {
+    const NodeIndex index = graph.find_node(node.id);
+    return index != kNoNode && !ted_.get_finder().is_reachable(index);
+  });
+}
+
+bool LinkUpHoldDown::crosses_unreachable_router(const Route& route) const {
+  const Graph& graph = ted_.get_graph();
+  NodeIndex node = ted_.get_own_node();
+  for (const LinkId link : route) {
+    const EdgeIndex edge = graph.find_edge(node, link);
+    if (edge == kNoEdge) {
+      return false;
+    }
+    node = graph.get_edge(edge).to;
+    if (!ted_.get_finder().is_reachable(node)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+TimePoint LinkUpHoldDown::get_absence_hold_end(const Setup& setup) const {
+  const bool was_down_at_loss = setup.started + kTopologySettlingTime < first_loss_time_;
+  const TimePoint limit = (was_down_at_loss ? first_loss_time_ : setup.started) + kMaxAbsenceHoldDown;
+  if ((!was_down_at_loss && setup.kind != SetupKind::kStart) || limit <= get_now()) {
+    return TimePoint::min();
+  }
+  const TimePoint return_time = std::max(last_return_time_, setup.started);
+  const TimePoint end = std::min(limit, std::max(return_time, last_loss_time_) + kAbsenceHoldDown);
+  const Route& last_route = get_last_route(setup);
+  if (!was_down_at_loss && !last_route.empty()) {
+    return crosses_unreachable_router(last_route) ? end : TimePoint::min();
+  }
+  if (get_now() < end && has_unreachable_router()) {
+    return end;
+  }
+  // By then the records show a lost router, and the tunnels that were up have searched and made their claims.
+  return std::min(limit, std::max(last_loss_time_ + kLinkUpHoldDown, return_time + kMaxHoldDown));
+}
+
+std::optional<TimePoint> LinkUpHoldDown::hold_path(const Setup& setup, std::span<const EdgeIndex> path) {
+  if (!setup.is_restoration() || (!setup.was_blocked && setup.kind != SetupKind::kStart)) {
+    return std::nullopt;
+  }
+  // A failure releases bandwidth before any record shows it.
+  record_loss(ted_.get_last_failure_time());
+  const TimePoint end = get_absence_hold_end(setup);
+  return get_now() < end && ted_.make_route(path) != get_last_route(setup) ? std::optional(end)
+                                                                           : std::nullopt;
+}
 
 std::optional<TimePoint> LinkUpHoldDown::hold_search(Setup& setup) {
   const bool follows_return =
@@ -40,8 +120,15 @@ TimePoint LinkUpHoldDown::get_standby_search_time(TimePoint time) const {
   return std::max(time, compute_end_time(time, last_return_time_) + kMoveOrderInterval);
 }
 
+bool LinkUpHoldDown::has_just_returned(EdgeIndex edge) const {
+  const auto link = returned_links_.find(ted_.get_graph().get_details(edge).link);
+  return link != returned_links_.end() &&
+         get_now() < compute_end_time(link->second, last_return_time_) + kMoveOrderInterval;
+}
+
 // A request does not wait for a lower priority, which it would then preempt, and neither does a new standby.
-// A mandatory move does not wait.
+// A mandatory move does not wait. No message tells of the held restorations of other head-ends, which may
+// need any link that has just returned.
 bool LinkUpHoldDown::must_yield(const Setup& setup, std::span<const EdgeIndex> path) const {
   const Tunnel& tunnel = *setup.tunnel;
   const bool is_new = setup.is_request() || (setup.moves_standby && tunnel.find_standby() == nullptr);
@@ -60,6 +147,7 @@ bool LinkUpHoldDown::must_yield(const Setup& setup, std::span<const EdgeIndex> p
     const LinkClaim* claim = link_claims_.find_claim(edge);
     return growth_mbps > 0 &&
            ((claim != nullptr && claim->priority <= lowest_priority) ||
+            (setup.kind == SetupKind::kRequest && has_just_returned(edge)) ||
             (claimed_mbps > 0 && ted_.get_bandwidth().get_free_mbps(edge) - growth_mbps < claimed_mbps));
   });
 }

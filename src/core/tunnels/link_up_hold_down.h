@@ -21,13 +21,21 @@ class LinkUpHoldDown : HeadEndPart {
   LinkUpHoldDown(const HeadEndPart& part, LinkClaims& link_claims)
       : HeadEndPart(part), link_claims_(link_claims) {}
 
-  void handle_links_returned() { last_return_time_ = get_now(); }
+  // `edges` is empty if only a drain has ended.
+  void handle_links_returned(std::span<const EdgeIndex> edges);
+  void handle_links_lost() { record_loss(get_now()); }
   [[nodiscard]] bool are_links_returning() const {
     return get_now() < last_return_time_ + kTopologySettlingTime;
   }
   // Returns until when `setup` may try only its last path, if it is held. The first searches after a cut
   // never are.
   [[nodiscard]] std::optional<TimePoint> hold_search(Setup& setup);
+  // Routers that stop leave the bandwidth of their tunnels free. So until the returned time, the restoration
+  // `setup` takes only its last path, if its tunnel was down before, or awaits a router of that path since
+  // the start.
+  [[nodiscard]] TimePoint get_absence_hold_end(const Setup& setup) const;
+  // Returns that time if it keeps `setup`, which may be of any kind, from `path`.
+  [[nodiscard]] std::optional<TimePoint> hold_path(const Setup& setup, std::span<const EdgeIndex> path);
   // Returns from when a standby that is due at `time` may search. The held restorations go first.
   [[nodiscard]] TimePoint get_standby_search_time(TimePoint time) const;
   // From `time` on, or never, other setups leave enough free bandwidth for `setup`.
@@ -46,8 +54,17 @@ class LinkUpHoldDown : HeadEndPart {
   void import_state(const wire::HandoverReoptimization& encoded);
 
  private:
+  void record_loss(TimePoint time);
+  [[nodiscard]] bool has_unreachable_router() const;
+  [[nodiscard]] bool crosses_unreachable_router(const Route& route) const;
+  [[nodiscard]] bool has_just_returned(EdgeIndex edge) const;
+
   LinkClaims& link_claims_;
   TimePoint last_return_time_ = TimePoint::min();
+  absl::btree_map<LinkId, TimePoint> returned_links_;  // In the latest series of returns, and when.
+  // Of the latest series of link losses and returns.
+  TimePoint first_loss_time_ = TimePoint::min();
+  TimePoint last_loss_time_ = TimePoint::min();
   TimePoint end_time_;
   std::array<Mbps, kPriorityCount> claimed_mbps_{};  // By priority.
 };

@@ -85,17 +85,50 @@ void PathRecovery::start_pass() {
 }
 
 void PathRecovery::send_offers(std::span<const EdgeIndex> edges, std::span<const TunnelId> ids) {
-  absl::flat_hash_map<EdgeIndex, Mbps> offered_mbps;
+  absl::flat_hash_map<EdgeIndex, LinkOffer> offers;
+  std::ranges::for_each(edges, [&](EdgeIndex edge) { offers.try_emplace(edge); });
   for (const TunnelId id : ids) {
     const Tunnel& tunnel = *table_.find(id);
     for (const LspRole role : {LspRole::kActive, LspRole::kStandby}) {
       if (const Lsp* lsp = tunnel.find_lsp(role); is_displaced(tunnel, lsp)) {
-        std::ranges::for_each(
-            lsp->edges, [&](EdgeIndex edge) { offered_mbps[edge] += lsp->demand->spec.bandwidth_mbps; });
+        for (const EdgeIndex edge : lsp->edges) {
+          if (const auto offer = offers.find(edge); offer != offers.end()) {
+            const Mbps bandwidth_mbps = lsp->demand->spec.bandwidth_mbps;
+            offer->second.offered_mbps += bandwidth_mbps;
+            offer->second.assured_mbps += can_vacate(tunnel, role, edge) ? bandwidth_mbps : 0;
+          }
+        }
       }
     }
   }
-  std::ranges::for_each(edges, [&](EdgeIndex edge) { claims_.send_offer(edge, offered_mbps[edge]); });
+  std::ranges::for_each(edges, [&](EdgeIndex edge) { claims_.send_offer(edge, offers[edge]); });
+}
+
+// Only a claim that needs a release needs assured offers.
+bool PathRecovery::can_vacate(const Tunnel& tunnel, LspRole role, EdgeIndex edge) const {
+  const LinkClaim* claim = claims_.find_claim(edge);
+  if (claim == nullptr || claim->release_priority == kStandbyClaimPriority || !tunnel.is_up()) {
+    return false;
+  }
+  context_.budget.charge(kRecoveryVisitUnits);
+  return can_release(tunnel, role, claim->release_priority) ||
+         std::ranges::any_of(list_targets(tunnel), [&](const Target& target) {
+           return !target.is_degraded && std::ranges::count(target.edges, edge) == 0 &&
+                  is_assured(tunnel, target);
+         });
+}
+
+bool PathRecovery::can_release(const Tunnel& tunnel, LspRole role, Priority priority) const {
+  return tunnel.saved->spec.priority >= priority &&
+         (role == LspRole::kStandby || (lifecycle_.can_switch(tunnel) && !is_standby_degraded(tunnel)));
+}
+
+bool PathRecovery::is_assured(const Tunnel& tunnel, const Target& target) const {
+  return std::ranges::all_of(target.full_edges, [&](EdgeIndex edge) {
+    const LinkClaim* claim = claims_.find_claim(edge);
+    return claim != nullptr && ted_.get_bandwidth().get_free_mbps(edge) + claim->assured_mbps >=
+                                   tunnel.saved->spec.bandwidth_mbps;
+  });
 }
 
 std::vector<PathRecovery::Target> PathRecovery::list_targets(const Tunnel& tunnel) const {
@@ -161,13 +194,8 @@ bool PathRecovery::visit_lost_tunnel(Tunnel& tunnel) {
 
 void PathRecovery::recover_down_tunnel(Tunnel& tunnel, std::span<const Target> targets) {
   Setup* setup = tunnel.reroute.get();
-  if (setup == nullptr || !setup->is_in<setup_state::Blocked>()) {
-    return;
-  }
-  // A tunnel that was down before the start waits for those that were up, until just before it would search.
-  if (tunnel.state.find<tunnel_state::Down>()->last_path.route.empty() && setup->claiming_since != kNever &&
-      get_now() < setup->started + kTopologySettlingTime &&
-      get_now() + 2 * kRecoveryPassInterval < setup->timer) {
+  if (setup == nullptr || !setup->is_in<setup_state::Blocked>() ||
+      get_now() + 2 * kRecoveryPassInterval < hold_down_.get_absence_hold_end(*setup)) {
     return;
   }
   const auto target = std::ranges::find_if(targets, &EdgeList::empty, &Target::full_edges);
@@ -178,10 +206,12 @@ void PathRecovery::recover_down_tunnel(Tunnel& tunnel, std::span<const Target> t
   } else {
     const Priority priority = tunnel.saved->spec.priority;
     // A standby path gives way only once the hold-down is over, and a search has found no other path.
-    claim_full_edges(
-        tunnel, targets.front(),
-        {.expiry = get_now() + kLinkClaimLifetime, .priority = priority, .release_priority = priority},
-        /*needs_release=*/setup->claiming_since == kNever);
+    claim_full_edges(tunnel, targets.front(),
+                     {.expiry = get_now() + kLinkClaimLifetime,
+                      .priority = priority,
+                      .release_priority = priority,
+                      .is_release_useful = true},
+                     /*needs_release=*/setup->claiming_since == kNever);
   }
 }
 
@@ -260,8 +290,7 @@ bool PathRecovery::leave_claimed_link(Tunnel& tunnel, LspRole role) {
                                                           other != nullptr ? other->edges : EdgeList())) {
     start_move(tunnel, ted_.make_route(path->edges), is_standby);
     schedule_reoptimization(tunnel, claim->expiry);
-  } else if (tunnel.saved->spec.priority >= claim->release_priority &&
-             (is_standby || (lifecycle_.can_switch(tunnel) && !is_standby_degraded(tunnel)))) {
+  } else if (claim->is_release_useful && can_release(tunnel, role, claim->release_priority)) {
     if (!is_standby) {
       lifecycle_.switch_to_standby(tunnel, "to leave the bandwidth of a tunnel that is down");
     }
@@ -306,12 +335,8 @@ void PathRecovery::move_or_claim(Tunnel& tunnel, const Target& target, bool move
 void PathRecovery::claim_full_edges(const Tunnel& tunnel, const Target& target, LinkClaim claim,
                                     bool needs_release) {
   const TunnelSpec& spec = tunnel.saved->spec;
-  const BandwidthView& view = ted_.get_bandwidth();
   LedgerQueries& queries = ted_.get_ledger_queries();
-  const auto is_held_by_higher_priorities = [&](EdgeIndex edge) {
-    return spec.priority > 0 && view.get_unreserved_mbps(edge, spec.priority - 1) < spec.bandwidth_mbps;
-  };
-  needs_release &= std::ranges::none_of(target.full_edges, is_held_by_higher_priorities);
+  claim.is_release_useful &= needs_release && is_assured(tunnel, target);
   for (const EdgeIndex edge : target.edges) {
     Mbps missing_mbps = 0;
     if (std::ranges::count(target.full_edges, edge) > 0) {
@@ -324,6 +349,7 @@ void PathRecovery::claim_full_edges(const Tunnel& tunnel, const Target& target, 
       claim.release_mbps = needs_release ? missing_mbps : 0;
       claim.missing_mbps = missing_mbps;
       claim.covered_until = TimePoint::min();
+      claim.assured_mbps = 0;
       claims_.send_claim(edge, claim);
     }
   }

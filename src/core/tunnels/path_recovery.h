@@ -14,9 +14,14 @@ namespace pomona {
 
 class PathRecovery : HeadEndPart {
  public:
-  PathRecovery(const HeadEndPart& part, LinkClaims& claims, SetupQueue& setups, ReviewQueue& reviews,
-               TunnelLifecycle& lifecycle)
-      : HeadEndPart(part), claims_(claims), setups_(setups), reviews_(reviews), lifecycle_(lifecycle) {}
+  PathRecovery(const HeadEndPart& part, LinkClaims& claims, const LinkUpHoldDown& hold_down,
+               SetupQueue& setups, ReviewQueue& reviews, TunnelLifecycle& lifecycle)
+      : HeadEndPart(part),
+        claims_(claims),
+        hold_down_(hold_down),
+        setups_(setups),
+        reviews_(reviews),
+        lifecycle_(lifecycle) {}
 
   // Links have returned, or the saved tunnels are being loaded.
   void start_recovery();
@@ -41,6 +46,12 @@ class PathRecovery : HeadEndPart {
   void start_pass();
   // `ids` are the tunnels on the claimed `edges`.
   void send_offers(std::span<const EdgeIndex> edges, std::span<const TunnelId> ids);
+  // Whether the LSP of `role`, which is displaced, is known to be able to leave `edge`.
+  [[nodiscard]] bool can_vacate(const Tunnel& tunnel, LspRole role, EdgeIndex edge) const;
+  // Whether a protected tunnel may give up the LSP of `role` for a tunnel of `priority`.
+  [[nodiscard]] bool can_release(const Tunnel& tunnel, LspRole role, Priority priority) const;
+  // Whether the assured offers cover what `tunnel` lacks on each link of `target`.
+  [[nodiscard]] bool is_assured(const Tunnel& tunnel, const Target& target) const;
   // These two return whether the tunnel needs another visit.
   [[nodiscard]] bool visit_lost_tunnel(Tunnel& tunnel);
   [[nodiscard]] bool visit_displaced_tunnel(Tunnel& tunnel);
@@ -60,6 +71,7 @@ class PathRecovery : HeadEndPart {
   void schedule_reoptimization(Tunnel& tunnel, TimePoint time);
 
   LinkClaims& claims_;
+  const LinkUpHoldDown& hold_down_;
   SetupQueue& setups_;
   ReviewQueue& reviews_;
   TunnelLifecycle& lifecycle_;

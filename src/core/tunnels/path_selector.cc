@@ -83,6 +83,10 @@ Selection PathSelector::select_suggested_path(const Setup& setup) const {
   }
   SelectedPath path = make_selected(setup, std::move(edges), AdmissionLevel::kUnreservedOnly);
   path.is_standby = is_standby;
+  // A detour from a last path would take the bandwidth of others that the hold-down protects.
+  if (setup.kind == SetupKind::kStart || (setup.is_restoration() && setup.has_waited())) {
+    path.detour_budget = 0;
+  }
   return path;
 }
 

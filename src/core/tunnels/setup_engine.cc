@@ -238,7 +238,10 @@ void SetupEngine::handle_selected_path(Setup& setup, SelectedPath path) {
   // The first attempts after a cut do not wait for ledger reports to avoid a drain.
   const bool confirms_drain =
       setup.is_restoration() && setup.was_blocked && ted_.count_drained(path.edges) > 0;
-  if (hold_down_.must_yield(setup, path.list_all_edges())) {
+  if (const std::optional<TimePoint> hold_end = hold_down_.hold_path(setup, path.edges)) {
+    setup.explain_at = kNever;
+    block_setup(setup, *hold_end);
+  } else if (hold_down_.must_yield(setup, path.list_all_edges())) {
     queue_.mark_blocked(setup);
     setup.round.confirmation_start = kNever;
     queue_.set_state(setup, setup_state::HoldDown{}, get_now() + kYieldInterval);

@@ -1,4 +1,6 @@
 // A setup that waits does not lose its room to a later one, and a move respects every drain.
+#include <gtest/gtest-spi.h>
+
 #include "scenario.h"
 
 namespace pomona {
@@ -70,6 +72,25 @@ TEST_F(PostponedRestoration, PrecedesOnlyARequestThatMayNeedItsRoom) {
             "refused: insufficient_bandwidth");
 
   expect_restoration();
+}
+
+TEST_F(PostponedRestoration, PrecedesARequestOfAnotherHeadEnd) {
+  repair_spare_link();
+
+  EXPECT_EQ(get_outcome(put_tunnel("c/new", {.tail_end = "b", .bandwidth_mbps = 300})),
+            "refused: insufficient_bandwidth");
+
+  expect_restoration();
+}
+
+// An expected failure: see journal/bugs/postponed_restoration_loses_room_to_move.md.
+TEST_F(PostponedRestoration, StillLosesToARequestOfAHeadEndThatHasSeenNoFailure) {
+  wait_for_convergence();
+  restart_router("c");
+  repair_spare_link();
+  std::ignore = put_tunnel("c/new", {.tail_end = "b", .bandwidth_mbps = 300});
+
+  EXPECT_NONFATAL_FAILURE(expect_restoration(), "a/lost");
 }
 
 using PartnerMoves = Scenario;

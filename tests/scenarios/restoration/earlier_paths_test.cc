@@ -116,6 +116,75 @@ TEST_F(EarlierPath, ThatIsCongestedGetsNoTunnelBack) {
   EXPECT_THAT(get_path("a/video"), ElementsAre("az2"));
 }
 
+// m/large and s/small have their first paths over k and p. On their second ones, they would hold each other's
+// first paths, and leave no room for e/extra.
+TEST_F(EarlierPath, ThroughARouterThatStartsLateIsAwaited) {
+  start_network({{"sp", 9000, 1},
+                 {"pm", 9000, 1},
+                 {"em", 9000, 1},
+                 {"sk", 9000, 30},
+                 {"mk", 9000},
+                 {"mz"},
+                 {"kz", 800}});
+  add_tunnel("s/small", {.tail_end = "z", .bandwidth_mbps = 600});
+  add_tunnel("e/extra", {.tail_end = "z", .bandwidth_mbps = 400});
+  add_tunnel("m/large", {.tail_end = "z", .bandwidth_mbps = 800});
+  wait_for_convergence();
+  kill_routers("ekmpsz");
+  for (const std::string_view routers : {"mz", "ks", "ep"}) {
+    run_for(5s);
+    start_routers(routers);
+  }
+  wait_for_convergence();
+  EXPECT_THAT(get_path("e/extra"), ElementsAre("em", "mz"));
+}
+
+TEST_F(EarlierPath, ThroughARouterThatStaysDownIsGivenUp) {
+  start_network(make_diamond());
+  add_tunnel("a/bank", {.tail_end = "d", .bandwidth_mbps = 600});
+  wait_for_convergence();
+  kill_routers("ab");
+  start_routers("a");
+  wait_for_convergence();
+  EXPECT_THAT(get_path("a/bank"), ElementsAre("ac", "cd"));
+}
+
+// y/owner fills az, on which a/waiting has no room.
+class DownTunnel : public EarlierPath {
+ protected:
+  DownTunnel() {
+    start_network({{"az"}, {"ya"}, {"wa"}, {"wz", 1}});
+    add_tunnel("y/owner", spec_);
+    EXPECT_TRUE(run_command("a", PutTunnel{.name = "waiting", .spec = spec_, .restore = RestoreOptions()}));
+    wait_for_convergence();
+  }
+
+  const TunnelSpec spec_{.tail_end = "z", .bandwidth_mbps = 600};
+};
+
+TEST_F(DownTunnel, LeavesTheBandwidthOfAHeadEndThatReboots) {
+  kill_routers("y");
+  run_for(5s);
+  start_routers("y");
+  wait_for_convergence();
+  EXPECT_TRUE(get_tunnel("y/owner").is_up);
+}
+
+TEST_F(DownTunnel, LeavesTheBandwidthOfAHeadEndThatStartsLate) {
+  kill_routers("awyz");
+  start_routers("awz");
+  run_for(5s);
+  start_routers("y");
+  wait_for_convergence();
+  EXPECT_TRUE(get_tunnel("y/owner").is_up);
+}
+
+TEST_F(DownTunnel, TakesTheBandwidthOfAHeadEndThatStaysDown) {
+  kill_routers("y");
+  wait_for_convergence();
+  EXPECT_TRUE(get_tunnel("a/waiting").is_up);
+}
+
 // y/bulk is down, and needs 600 of the 1000 Mbit/s of the link `azspare` once `ya` is repaired.
 class ClaimedLink : public EarlierPath {
  protected:
@@ -124,6 +193,13 @@ class ClaimedLink : public EarlierPath {
     start_network(links);
     add_tunnel("y/bulk", {.tail_end = "z", .bandwidth_mbps = 600});
     cut_link("ya");
+  }
+
+  void expect_standby_on_spare_link() {
+    for (int step = 0; step < 100; ++step) {
+      ASSERT_THAT(get_tunnel("a/voice").standby_path, ElementsAre("azspare"));
+      run_for(100ms);
+    }
   }
 };
 
@@ -134,10 +210,31 @@ TEST_F(ClaimedLink, KeepsAStandbyWhoseBandwidthCannotSuffice) {
   cut_link("az2");
   run_for(3s);
   repair_link("ya");
-  for (int step = 0; step < 100; ++step) {
-    ASSERT_THAT(get_tunnel("a/voice").standby_path, ElementsAre("azspare"));
-    run_for(100ms);
-  }
+  expect_standby_on_spare_link();
+}
+
+TEST_F(ClaimedLink, KeepsAStandbyIfAnotherLinkOfThePathStaysFull) {
+  start_network(
+      {{"az1", 500, 10}, {"az2", 500, 15}, {"azspare", 1000, 30}, {"zx"}, {"ya"}, {"yw", 1}, {"wz", 1}});
+  add_tunnel("y/bulk", {.tail_end = "x", .bandwidth_mbps = 600});
+  cut_link("ya");
+  add_tunnel("a/voice", make_protected_spec("z", 500));
+  cut_link("az2");
+  run_for(3s);
+  add_tunnel("z/new", {.tail_end = "x", .bandwidth_mbps = 600});
+  repair_link("ya");
+  expect_standby_on_spare_link();
+}
+
+TEST_F(ClaimedLink, KeepsAStandbyIfTheOtherOfferCannotMove) {
+  start_with_down_tunnel({{"az1", 100, 10}, {"az2", 100, 15}, {"az3", 700, 20}});
+  add_tunnel("a/voice", make_protected_spec("z", 10));
+  add_tunnel("a/video", {.tail_end = "z", .bandwidth_mbps = 700});
+  cut_link("az2");
+  cut_link("az3");
+  run_for(3s);
+  repair_link("ya");
+  expect_standby_on_spare_link();
 }
 
 TEST_F(ClaimedLink, IsLeftByTheStandbysOfTwoHeadEndsThatSufficeTogether) {
