@@ -1,5 +1,8 @@
 """Revoked tokens end, and the inventory never gets the token of another user."""
 import hashlib
+import re
+import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -43,6 +46,56 @@ def test_rotation_skips_the_token_of_another_user(network, value):
     token_path.write_text(f"{value} name=alice\n{NEW_TOKEN}\n")
     network.generate(make_ring())
     assert network.read_inventory()["token"] == NEW_TOKEN
+
+
+def run_manual_command(network, keyword, file_name):
+    """Run the command with `keyword` of the manual's rotation, on `file_name`."""
+    manual = (Path(__file__).resolve().parents[2] / "docs/operations.md").read_text()
+    [command] = re.findall(rf"^   (.*{re.escape(keyword)}.* network/secrets/.*)$", manual, re.MULTILINE)
+    subprocess.run(["sh", "-ec", command.replace("network.key", file_name)], cwd=network.root, check=True)
+    network.generate(make_ring())
+
+
+def read_host_values(network, file_name):
+    text = (network.directory / "hosts/r0/secrets" / file_name).read_text(encoding="utf-8-sig")
+    return [line.split()[0] for line in text.splitlines() if line.strip() and not line.startswith("#")]
+
+
+@pytest.mark.parametrize("template", ["{}\n", "{}", "\ufeff{}\r\n", "# Old.\n  {}\n\n", "{} name=ops\n",
+                                      f"{ALICE_TOKEN} name=alice\n{{}}\n# Last."])
+def test_rotation_of_the_manual_replaces_only_the_old_value(network, template):
+    network.generate(make_ring())
+    for file_name, deletion in [("network.key", "sed"), ("admin.token", "grep")]:
+        if file_name == "network.key" and "alice" in template:
+            continue
+        path = network.directory / "secrets" / file_name
+        path.write_text(template.format(path.read_text().strip()), encoding="utf-8")
+        network.generate(make_ring())
+        old_values, old_token = read_host_values(network, file_name), network.read_inventory()["token"]
+        run_manual_command(network, "openssl", file_name)
+        *kept_values, new_value = read_host_values(network, file_name)
+        assert kept_values == old_values and network.read_inventory()["token"] == old_token
+        run_manual_command(network, deletion, file_name)
+        assert read_host_values(network, file_name) == [*old_values[:-1], new_value]
+    assert network.read_inventory()["token"] == path.read_text().split()[-1]
+
+
+def test_named_inventory_token_is_replaced_by_one_of_its_name(network):
+    network.generate(make_ring())
+    token_path = network.directory / "secrets/admin.token"
+    token_path.write_text(f"{token_path.read_text().strip()} name=ops\n")
+    network.generate(make_ring())
+    token_path.write_text(f"token-of-a-script-0123456789\n{NEW_TOKEN} name=ops\n")
+    network.generate(make_ring())
+    assert network.read_inventory()["token"] == NEW_TOKEN
+
+
+@pytest.mark.parametrize("file_name", ["network.key", "admin.token", "read-only.token"])
+def test_value_that_joins_a_deployed_one_is_refused(network, file_name):
+    network.generate(make_ring())
+    path = network.directory / "secrets" / file_name
+    path.write_text(f"{path.read_text().strip()}{NEW_TOKEN}\n")
+    assert "line break after its first 64" in network.generate(make_ring(), expected_status=2).stderr
 
 
 def test_refused_token_file_still_revokes(network):

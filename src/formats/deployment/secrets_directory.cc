@@ -130,26 +130,70 @@ Status update_certificates(const fs::path& directory, const DeploymentPlan& plan
   return write_file(trusted_file, *trusted_pem);
 }
 
-// The inventory must not act as another user, and a hash is no token. So it gets the first token without a
-// name, or else keeps the one that it has. The result is empty if there is neither: `--token-file` may supply
-// it.
+// Returns the name of each value that the hosts' copies of `file` list, by the value's hash. It is empty for
+// a value without a name.
+SecretNames read_deployed_names(const fs::path& file, const DeploymentPlan& plan) {
+  SecretNames names_by_hash;
+  for (const Host& host : plan.hosts) {
+    SecretNames names;
+    const fs::path copy =
+        file.parent_path().parent_path() / "hosts" / host.name / "secrets" / file.filename();
+    for (const std::string& value : read_secret_file(copy, &names).value_or(std::vector<std::string>())) {
+      names_by_hash.emplace(get_listed_hash(value), names[value]);
+    }
+  }
+  return names_by_hash;
+}
+
+// A value that is appended to a file without a final line feed joins the last one. A rollout would then end
+// the old value at once, and accept neither.
+Status check_joined_secrets(const fs::path& file, const DeploymentPlan& previous) {
+  constexpr std::size_t kMaxCheckedLength = 256;  // Each prefix costs a hash.
+  return read_secret_file(file).and_then([&](std::vector<std::string> values) -> Status {
+    SecretNames removed = read_deployed_names(file, previous);
+    std::erase_if(values,
+                  [&](const std::string& value) { return removed.erase(get_listed_hash(value)) > 0; });
+    for (const std::string& value : values) {
+      for (std::size_t length = kMinSecretLength;
+           length + kMinSecretLength <= value.size() && length <= kMaxCheckedLength; ++length) {
+        if (removed.contains(get_listed_hash(value.substr(0, length)))) {
+          return tl::unexpected(
+              fmt::format("{}: a line joins a deployed value and a new one; insert a line break after its "
+                          "first {} characters",
+                          file.string(), length));
+        }
+      }
+    }
+    return {};
+  });
+}
+
+// The inventory keeps its token while `file` lists it, since the routers may not accept a newer one yet. It
+// must not act as another user, and a hash is no token. So the successor is the first token with the same
+// name, or else without a name. The result is empty if the inventory has never had one: `--token-file` may
+// supply it.
 tl::expected<std::string, std::string> choose_inventory_token(const fs::path& file,
-                                                              std::string Inventory::* field) {
+                                                              std::string Inventory::* field,
+                                                              const DeploymentPlan& plan) {
+  using Result = tl::expected<std::string, std::string>;
   SecretNames names;
   return read_secret_file(file, &names).and_then([&](std::vector<std::string> tokens) {
-    using Result = tl::expected<std::string, std::string>;
     std::erase_if(tokens, is_token_hash);
     const auto previous = read_inventory(file.parent_path().parent_path() / "inventory.json");
-    auto token =
-        std::ranges::find_if(tokens, [&](const std::string& value) { return !names.contains(value); });
-    if (token == tokens.end()) {
-      token = previous ? std::ranges::find(tokens, (*previous).*field) : tokens.begin();
+    const std::string present_token = previous ? (*previous).*field : "";
+    if (std::ranges::count(tokens, present_token) > 0) {
+      return Result(present_token);
     }
-    if (token != tokens.end()) {
-      return Result(*token);
+    for (const std::string& name :
+         {read_deployed_names(file, plan)[hash_token(present_token)], std::string()}) {
+      if (const auto token =
+              std::ranges::find(tokens, name, [&](const std::string& value) { return names[value]; });
+          token != tokens.end()) {
+        return Result(*token);
+      }
     }
-    if (!previous || ((*previous).*field).empty()) {
-      return Result();
+    if (present_token.empty()) {
+      return Result(previous || tokens.empty() ? "" : tokens.front());
     }
     return Result(
         tl::unexpect,
@@ -201,6 +245,13 @@ Status create_missing_secrets(const fs::path& directory, const DeploymentPlan& p
 }
 
 Status check_secrets(const fs::path& directory, const DeploymentPlan& previous, const DeploymentPlan& plan) {
+  for (const char* name : {kNetworkKeyFile, kAdminTokenFile, kReadOnlyTokenFile}) {
+    if (std::error_code ignored; exists(directory / name, ignored)) {
+      if (const Status status = check_joined_secrets(directory / name, previous); !status) {
+        return status;
+      }
+    }
+  }
   if (std::error_code ignored; exists(directory / kNetworkKeyFile, ignored)) {
     if (const Status status = check_network_keys(directory, previous); !status) {
       return status;
@@ -209,7 +260,7 @@ Status check_secrets(const fs::path& directory, const DeploymentPlan& previous, 
   for (const auto& [name, field] : {std::pair(kAdminTokenFile, &Inventory::token),
                                     std::pair(kReadOnlyTokenFile, &Inventory::read_only_token)}) {
     if (std::error_code ignored; exists(directory / name, ignored)) {
-      if (const auto token = choose_inventory_token(directory / name, field); !token) {
+      if (const auto token = choose_inventory_token(directory / name, field, previous); !token) {
         return tl::unexpected(token.error());
       }
     }
@@ -318,9 +369,9 @@ void set_secret_paths(RouterConfig& config, const fs::path& directory, const Dep
 
 tl::expected<Inventory, std::string> make_inventory(const Topology& topology, const DeploymentPlan& plan,
                                                     const fs::path& directory) {
-  const auto admin_token = choose_inventory_token(directory / kAdminTokenFile, &Inventory::token);
+  const auto admin_token = choose_inventory_token(directory / kAdminTokenFile, &Inventory::token, plan);
   const auto read_only_token =
-      choose_inventory_token(directory / kReadOnlyTokenFile, &Inventory::read_only_token);
+      choose_inventory_token(directory / kReadOnlyTokenFile, &Inventory::read_only_token, plan);
   if (!admin_token || !read_only_token) {
     return tl::unexpected(admin_token ? read_only_token.error() : admin_token.error());
   }
