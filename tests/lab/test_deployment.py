@@ -234,3 +234,18 @@ def test_check_of_a_file_names_an_expired_certificate(network):
                             capture_output=True, text=True, timeout=20)
     assert result.returncode == 2
     assert "api-r0.crt: the certificate expired at" in result.stderr
+
+
+def test_config_check_names_the_tunnels_of_a_router_that_moves(network):
+    network.deploy(make_ring())
+    for name, tail_end in [("first-hop", "r1"), ("last-hop", "r3")]:
+        network.run("tunnel", "add", f"r0/{name}", "--to", tail_end, "--bandwidth", 1)
+    network.run("tunnel", "add", "r0/transit", "--to", "r2", "--bandwidth", 1, "--explicit-hops", "r1")
+    topology_path = network.write_topology(make_ring())
+    hosts_path = network.root / "hosts.csv"
+    hosts_path.write_text(hosts_path.read_text() + "spare,127.0.1.1,\n")
+    network.run("config", "check", topology_path)
+    hosts_path.write_text(hosts_path.read_text().replace(",r1\n", ",\n").replace("1.1,\n", "1.1,r1\n"))
+    message = network.run("config", "check", topology_path, expected_status=1).stderr
+    assert "another machine: r1." in message and "first-hop" in message and "transit\n" in message
+    assert "last-hop" not in message

@@ -1,6 +1,6 @@
 // `config generate` writes the configuration files and secrets of a real network, in one directory for each
 // host. `config check` predicts what they will do to its tunnels.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
@@ -68,6 +68,11 @@ PlanChange make_safe_change(const Application& application, const Topology& topo
       previous, options.plan, topology, link_counts,
       [&](const RouterApis& apis) { return fetch_router_reports(application, root, apis); }));
   update_data_root(change.plan, existing, options);
+  if (options.plan.hosts) {  // A pipe cannot be read again.
+    const fs::path file = options.plan.hosts_file;
+    change.plan.hosts_file =
+        is_regular_file(file) && !file.string().starts_with("/dev/") ? relative(file, root) : "";
+  }
   if (change.data_loss) {
     require_data_loss_consent(options, *change.data_loss);
   }
@@ -185,10 +190,43 @@ ExitStatus generate_configs(const Application& application, const ConfigOptions&
                       sentence);
 }
 
+// Returns the routers that the next `config generate` puts on another machine, if it reads the same hosts
+// file.
+std::set<std::string> predict_moved_routers(const Application& application, const Topology& topology) {
+  const std::optional<fs::path> root = application.find_deployment_directory();
+  if (!root || !application.get_options().lab_directory.empty()) {
+    return {};
+  }
+  const DeploymentPlan previous = require_value(read_plan(*root / "plan.json"));
+  PlanOptions options;
+  if (!previous.hosts_file.empty() && exists(*root / previous.hosts_file)) {
+    options.hosts = require_value(read_hosts(*root / previous.hosts_file)).hosts;
+  } else if (previous.hosts.size() > 1) {
+    print_error_line(
+        "pomona: an edit of the hosts file is not checked; first run `config generate --hosts FILE` with the "
+        "unchanged files, which records the file's location");
+  }
+  const DeploymentPlan plan = require_value(
+      update_plan(apply_plan_options(previous, options), topology, /*max_replacement_count=*/1, previous));
+  std::set<std::string> routers;
+  for (const auto& [router, placement] : previous.routers) {
+    if (plan.routers.contains(router) &&
+        get_api_endpoint(plan, router).host != get_api_endpoint(previous, router).host) {
+      routers.insert(router);
+    }
+  }
+  return routers;
+}
+
 ExitStatus check_topology(Application& application, const ConfigOptions& options) {
-  const TopologyImpact impact =
-      predict_topology_impact(application, require_value(read_topology(options.topology_path)));
-  require_no_impact(impact, "");
+  const Topology topology = require_value(read_topology(options.topology_path));
+  const std::set<std::string> moved_routers = predict_moved_routers(application, topology);
+  const TopologyImpact impact = predict_topology_impact(application, topology, moved_routers);
+  require_no_impact(impact, moved_routers.empty()
+                                ? ""
+                                : fmt::format(". These routers stop, since they move to another machine: {}. "
+                                              "Drain them first, which moves their transit tunnels away",
+                                              fmt::join(moved_routers, ", ")));
   return print_answers(
       application, {{"blocking_tunnels", Json::array()}}, impact.unanswered, [&](const Json& /*document*/) {
         print_line(impact.unanswered.empty()

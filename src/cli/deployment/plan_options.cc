@@ -26,6 +26,7 @@ void add_plan_options(CLI::App& command, PlanOptions& options) {
       print_error_line(fmt::format("{}: the column \"{}\" is ignored", path, column));
     }
     options.hosts = std::move(table->hosts);
+    options.hosts_file = path;
   };
   command.add_option_function<std::string>("--hosts", store_hosts, "A CSV table of the machines")
       ->type_name("FILE");

@@ -32,9 +32,35 @@ void remove_added_routers(const Topology& topology, const ReportedNetwork& curre
   }
 }
 
+// Counts each tunnel whose active path starts, ends or passes at one of `routers` as failing.
+void add_interrupted_tunnels(const ReportedNetwork& current, const std::set<std::string>& routers,
+                             ChangePrediction& prediction) {
+  std::set<std::string> link_names;
+  for (const auto& [router, links] : current.links) {
+    for (const LinkView& link : links) {
+      if (routers.contains(router) || routers.contains(link.neighbor)) {
+        link_names.insert(link.name);
+      }
+    }
+  }
+  std::set<TunnelName> listed(prediction.failing_tunnels.begin(), prediction.failing_tunnels.end());
+  listed.insert(prediction.deleted_tunnels.begin(), prediction.deleted_tunnels.end());
+  for (const TunnelView& tunnel : current.tunnels) {
+    if (const TunnelName name{tunnel.head_end, tunnel.name};
+        tunnel.is_up &&
+        std::ranges::any_of(tunnel.path,
+                            [&](const std::string& link) { return link_names.contains(link); }) &&
+        listed.insert(name).second) {
+      prediction.failing_tunnels.push_back(name);
+      std::erase(prediction.unprotected_tunnels, name);
+    }
+  }
+}
+
 }  // namespace
 
-TopologyImpact predict_topology_impact(Application& application, const Topology& topology) {
+TopologyImpact predict_topology_impact(Application& application, const Topology& topology,
+                                       const std::set<std::string>& stopped_routers) {
   RouterErrors unanswered;
   const ReportedNetwork current = read_live_network(application, unanswered);
   remove_added_routers(topology, current, unanswered);
@@ -44,6 +70,7 @@ TopologyImpact predict_topology_impact(Application& application, const Topology&
   const Rollout rollout =
       application.get_options().lab_directory.empty() ? Rollout::kRouterByRouter : Rollout::kAdditionsFirst;
   ChangePrediction prediction = predict_change(current, topology, rollout, silent_routers);
+  add_interrupted_tunnels(current, stopped_routers, prediction);
   if (prediction.has_race) {
     print_error_line(
         "pomona: the order of the reloads and of the moves decides which of the listed tunnels go down; "

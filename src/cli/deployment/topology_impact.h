@@ -14,7 +14,9 @@ struct TopologyImpact {
   std::vector<TunnelName> unprotected_tunnels;  // They lose their standby path for good.
 };
 
-TopologyImpact predict_topology_impact(Application& application, const Topology& topology);
+// The change also stops each of `stopped_routers` for a time.
+TopologyImpact predict_topology_impact(Application& application, const Topology& topology,
+                                       const std::set<std::string>& stopped_routers = {});
 
 // Ends the command with an error that lists the tunnels and orphans of `impact`, if it has any. `remedy`
 // ends the message.

@@ -17,7 +17,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PendingFileChanges, renames, settings, resets
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterPlacement, host, site, port_index, generation, replicas,
                                                 replaced_replicas, former_apis, former_copies)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DeploymentPlan, network_id, generation, base_port, data_root,
-                                                settings, hosts, routers, removed_routers, pending_changes)
+                                                settings, hosts, hosts_file, routers, removed_routers,
+                                                pending_changes)
 
 namespace {
 

@@ -52,6 +52,7 @@ struct DeploymentPlan {
   std::string data_root;  // Empty in a lab.
   ConfigOverrides settings;
   std::vector<Host> hosts{{.name = "localhost", .address = "127.0.0.1"}};
+  std::string hosts_file;  // From which `config generate` read `hosts`, relative to the plan's directory.
   std::map<std::string, RouterPlacement> routers;
   std::map<std::string, RouterPlacement> removed_routers;
   PendingFileChanges pending_changes;
@@ -64,6 +65,7 @@ struct PlanOptions {
   std::optional<std::uint32_t> base_port;
   std::optional<std::vector<Host>> hosts;
   ConfigOverrides settings;
+  std::string hosts_file;  // The source of `hosts`.
 };
 
 // Returns the previous name of each host that is only renamed, by its new name. If either name is in both
