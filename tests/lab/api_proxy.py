@@ -17,7 +17,7 @@ def make_proxy_handler(router, handle_request):
         def forward_request(self, body):
             address = router["api"].removeprefix("http://")
             with contextlib.closing(http.client.HTTPConnection(address, timeout=30)) as connection:
-                connection.request(self.command, self.path, body, dict(self.headers))
+                connection.request(self.command, self.path, body, {**self.headers, "Content-Length": len(body)})
                 response = connection.getresponse()
                 return response.status, response.read()
 
@@ -25,7 +25,7 @@ def make_proxy_handler(router, handle_request):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             request = ProxiedRequest(router["name"], self.command, self.path, body.decode())
             with contextlib.suppress(OSError):
-                if response := handle_request(request, lambda: self.forward_request(body)):
+                if response := handle_request(request, lambda text=request.body: self.forward_request(text.encode())):
                     self.send_response(response[0])
                     self.send_header("Content-Length", len(response[1]))
                     self.end_headers()
@@ -40,7 +40,7 @@ def serve_api_proxies(lab, handle_request):
     """Yield the path of an inventory whose routers are proxies.
 
     `handle_request(request, forward_request)` returns (status, body) as `forward_request()` does, or None to
-    close the connection without a response.
+    close the connection without a response. `forward_request(text)` sends another body.
     """
     inventory = lab.read_inventory()
     with contextlib.ExitStack() as servers:

@@ -4,12 +4,14 @@ import fcntl
 import hashlib
 import json
 import os
+import re
 import shutil
 from pathlib import Path
 
 import pytest
 
-from lab_harness import make_link, make_ring, make_topology, wait_until
+from api_proxy import serve_api_proxies
+from lab_harness import make_link, make_ring, make_topology, run_pomona, wait_until
 from test_import_export import list_tunnels
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -291,3 +293,31 @@ def test_restore_releases_no_tunnel_that_would_preempt_again(create_lab, tmp_pat
     before = lab.fetch("a", "tunnels/gold")
     assert "1 of the tunnels that were up" in lab.run("apply", tmp_path / "backup", expected_status=1).stderr
     assert lab.fetch("a", "tunnels/gold") == before
+
+
+def test_restore_works_with_head_ends_of_release_0_3_0(create_lab, tmp_path):
+    def refuse_new_options(request, forward_request):
+        """The router refuses the renamed options, as release 0.3.0 refuses the real ones."""
+        status, body = forward_request(re.sub("(requires_free_path|hold_down_standby)", r"new_\1", request.body))
+        return status, body.replace(b'unknown field \\"new_', b'unknown field \\"')
+
+    def get_paths():
+        return {tunnel["name"]: tunnel["path"] for tunnel in lab.fetch("a", "tunnels")["tunnels"]}
+
+    lab = create_lab(make_topology([make_link(*ends, capacity_mbps=100) for ends in ("ab", "ac", "cb", "cd")]))
+    lab.run("tunnel", "add", "a/gold", "--to", "b", "--bandwidth", 60, "--priority", 3, "--max-hops", 1)
+    lab.run("tunnel", "add", "a/bulk", "--to", "b", "--bandwidth", 60)
+    expected_paths = get_paths()
+    lab.run("export", tmp_path / "backup")
+    lab.run("tunnel", "delete", "a/gold")
+    lab.run("tunnel", "reoptimize")
+    wait_until(lambda: get_paths() == {"bulk": ["a_b"]})
+    lab.run("tunnel", "add", "a/filler", "--to", "c", "--bandwidth", 60, "--priority", 0, "--max-hops", 1)
+    with serve_api_proxies(lab, refuse_new_options) as inventory:
+        assert "would preempt a/bulk" in run_pomona("--inventory", inventory, "apply", tmp_path / "backup",
+                                                    expected_status=1).stdout
+        assert get_paths() == {"bulk": ["a_b"], "filler": ["a_c"]}
+        lab.run("tunnel", "delete", "a/filler")
+        run_pomona("--inventory", inventory, "apply", tmp_path / "backup")
+    assert get_paths() == expected_paths
+    assert lab.run_json("outages")["outages"] == []

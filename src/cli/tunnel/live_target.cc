@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/network/live_network.h"
+#include "cli/tunnel/older_head_ends.h"
 
 namespace pomona {
 namespace {
@@ -14,6 +15,11 @@ constexpr Duration kProgressInterval = std::chrono::seconds(1);
 }  // namespace
 
 void LiveTarget::send_requests(std::span<RouterRequest* const> requests) {
+  submit_requests(requests);
+  submit_requests(downgrade_refused_restores(*this, requests));
+}
+
+void LiveTarget::submit_requests(std::span<RouterRequest* const> requests) {
   ApiClient& client = application_.get_client();
   std::size_t open_count = requests.size();
   const auto store_reply = [&open_count](RouterRequest* request, Reply reply) {

@@ -23,6 +23,8 @@ class LiveTarget : public ChangeTarget {
   void report_progress(std::size_t answered_count, std::size_t total_count) override;
 
  private:
+  void submit_requests(std::span<RouterRequest* const> requests);
+
   Application& application_;
   std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   Duration last_report_time_{};
