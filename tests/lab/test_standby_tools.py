@@ -1,4 +1,6 @@
 """`drain`, `check` and `config check` treat a standby as a path."""
+import pytest
+
 from lab_harness import make_link, make_ring, make_topology, wait_until
 
 
@@ -17,6 +19,48 @@ def test_check_excuses_only_a_standby_that_a_drain_alone_blocks(ring):
 
     ring.add_tunnel("r1", "bulk", "r2", 6000)
     assert "r0/bank has no standby path" in ring.run("check", "--all-up", expected_status=1).stdout
+
+
+@pytest.mark.parametrize("bulk_protection, direct_metric, expected_status",
+                         [("none", 10, 0), ("standby", 10, 0), ("none", 100, 1)])
+def test_check_counts_the_return_of_a_displaced_tunnel(create_lab, bulk_protection, direct_metric,
+                                                       expected_status):
+    """`bulk` fills a_c, which the standby of `bank` needs. It leaves only if its drained link a_d is shorter."""
+    def make_small_link(a, b, metric=10, **fields):
+        return make_link(a, b, capacity_mbps=100, metric=metric, **fields)
+
+    one_way = {"b_to_a": {"capacity_mbps": 10}}
+    lab = create_lab(make_topology([
+        make_small_link("a", "b"), make_small_link("a", "c"), make_small_link("c", "b", srlgs=["duct"], **one_way),
+        make_small_link("a", "d", direct_metric, srlgs=["duct"]), make_small_link("c", "d", 30, **one_way),
+        make_small_link("a", "e"), make_small_link("e", "d", 10 if bulk_protection == "standby" else 200)]))
+    lab.add_tunnel("a", "bank", "b", 60, protection="standby")
+    lab.run("drain", "srlg", "duct")
+    lab.run("lab", "cut", "srlg", "duct")
+    wait_until(lambda: lab.fetch("a", "tunnels/bank")["standby_path"] == [])
+    lab.add_tunnel("a", "bulk", "d", 60, protection=bulk_protection)
+    lab.run("lab", "repair", "srlg", "duct")
+    lab.run("check", "--wait")
+    bulk = lab.fetch("a", "tunnels/bulk")
+    assert "a_c" in bulk["path"] + bulk["standby_path"]
+    wait_until(lambda: lab.run_json("check", "--wait")["down_links"] == 0)
+    lab.run("check", "--all-up", expected_status=expected_status)
+    lab.run("undrain", "srlg", "duct", "--wait")
+    assert bool(lab.fetch("a", "tunnels/bank")["standby_path"]) == (expected_status == 0)
+
+
+def test_undrain_waits_for_standby_paths(create_lab):
+    routers = ["a", *(f"m{index}" for index in range(9)), "b"]
+    links = [make_link(a, b, delay_us=50_000) for a, b in [("a", "b"), *zip(routers, routers[1:])]]
+    lab = create_lab(make_topology(links))
+    lab.add_tunnel("a", "bank", "b", 10, protection="standby")
+    lab.run("drain", "link", "m8_b")
+    lab.run("lab", "cut", "m8_b")
+    wait_until(lambda: lab.fetch("a", "tunnels/bank")["standby_path"] == [])
+    lab.run("lab", "repair", "m8_b")
+    lab.run("check", "--wait", "--all-up")
+    lab.run("undrain", "link", "m8_b", "--wait")
+    assert lab.fetch("a", "tunnels/bank")["standby_path"]
 
 
 def test_drain_says_that_only_the_standby_stays(create_lab):

@@ -26,6 +26,33 @@ struct ReoptimizationProgress {
   std::optional<std::uint64_t> scheduled_count;
 };
 
+// A head-end repeats the setup of a missing standby path outside its pass, and after other head-ends' moves.
+// Returns false if `deadline` comes while one of `routers` may still get one.
+bool wait_for_standby_paths(Application& application, std::vector<std::string> routers,
+                            Clock::time_point deadline, RouterErrors& unanswered) {
+  std::size_t smallest_count = SIZE_MAX;
+  for (Clock::time_point last_progress;; std::this_thread::sleep_for(kPollInterval)) {
+    std::size_t missing_count = 0;
+    for (const auto& [router, status] :
+         query_routers(application, std::exchange(routers, {}), make_status_call(), unanswered)) {
+      if (status.missing_standby_count > 0) {
+        missing_count += status.missing_standby_count;
+        routers.push_back(router);
+      }
+    }
+    if (missing_count < smallest_count) {
+      smallest_count = missing_count;
+      last_progress = Clock::now();
+    }
+    if (missing_count == 0 || Clock::now() >= last_progress + kMaxTimeWithoutProgress) {
+      return true;
+    }
+    if (Clock::now() >= deadline) {
+      return false;
+    }
+  }
+}
+
 }  // namespace
 
 TunnelBandwidths wait_until_drained(Application& application, const Drain& drain, const DrainScope& scope,
@@ -55,6 +82,7 @@ bool wait_until_reoptimized(Application& application, const DrainScope& scope,
   for (const auto& [router, status] : statuses) {
     pending.try_emplace(router);
   }
+  std::vector<std::string> unprotected_routers;
   while (!pending.empty() && Clock::now() < deadline) {
     std::this_thread::sleep_for(kPollInterval);
     std::vector<std::string> routers;
@@ -72,12 +100,17 @@ bool wait_until_reoptimized(Application& application, const DrainScope& scope,
         Clock::now() >= flooding_deadline ||
         (unadvertised_routers.empty() && std::ranges::all_of(current, has_new_common_digest));
     for (const std::string& router : routers) {
-      if (!current.contains(router) || pending[router].record_status(current.at(router), is_flooded)) {
+      if (!current.contains(router)) {
         pending.erase(router);
+      } else if (pending[router].record_status(current.at(router), is_flooded)) {
+        pending.erase(router);
+        if (current.at(router).missing_standby_count > 0) {
+          unprotected_routers.push_back(router);
+        }
       }
     }
   }
-  return pending.empty();
+  return pending.empty() && wait_for_standby_paths(application, unprotected_routers, deadline, unanswered);
 }
 
 }  // namespace pomona

@@ -10,7 +10,7 @@ TunnelBandwidths wait_until_drained(Application& application, const Drain& drain
                                     std::chrono::steady_clock::time_point deadline, RouterErrors& unanswered);
 
 // `statuses` are from before the undrain. Returns whether each router that answers has finished the
-// reoptimization pass that followed.
+// reoptimization pass that followed, and has set up the missing standby paths that fit.
 bool wait_until_reoptimized(Application& application, const DrainScope& scope,
                             const std::map<std::string, StatusView>& statuses,
                             std::chrono::steady_clock::time_point deadline, RouterErrors& unanswered);

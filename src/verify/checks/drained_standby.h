@@ -5,9 +5,10 @@
 
 namespace pomona::verify {
 
-// Returns the tunnels of `head_end` that lack a standby path only because of drains: they have two diverse
-// paths with enough bandwidth, but none without a drained link or transit router.
-std::set<std::string> list_drain_blocked_standbys(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
-                                                  const ReportedLinks& links, RouterIndex head_end);
+// Returns the tunnels that lack a standby path only because of drains. They have no two diverse paths with
+// enough bandwidth that avoid the drained links and transit routers. After an undrain they have, either at
+// once, or when the tunnels that the drains have displaced are back on their shorter paths.
+std::set<TunnelName> list_drain_blocked_standbys(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
+                                                 const ReportedLinks& links);
 
 }  // namespace pomona::verify

@@ -264,21 +264,21 @@ class LiveAuditor {
                              ViolationLog& log) const {
     const std::set<std::string_view> listed_routers(routers_.begin(), routers_.end());
     const ReportedLinks links(graph, snapshot);
+    const std::set<TunnelName> drain_blocked_names = options_.requires_all_up
+                                                         ? list_drain_blocked_standbys(graph, snapshot, links)
+                                                         : std::set<TunnelName>();
     for (RouterIndex router = 0; router < snapshot.size(); ++router) {
       const std::string& name = graph.get_router_name(router);
       if (!listed_routers.contains(name) && !options_.absent_routers.contains(name)) {
         log.add_violation(kLiveness,
                           name + " is in the network but not in the inventory, so it is not checked");
       }
-      const std::set<std::string> drain_blocked_names =
-          options_.requires_all_up ? list_drain_blocked_standbys(graph, snapshot, links, router)
-                                   : std::set<std::string>();
       for (const TunnelView& view : snapshot[router].get_tunnels()) {
         if (options_.requires_all_up && !view.is_up) {
           log.add_violation(kAllUp, fmt::format("{} is down: {}", graph.format_tunnel(router, view.name),
                                                 view.reason.value_or(Reason()).message));
         } else if (options_.requires_all_up && view.standby_reason &&
-                   !drain_blocked_names.contains(view.name)) {
+                   !drain_blocked_names.contains({name, view.name})) {
           log.add_violation(kAllUp,
                             fmt::format("{} has no standby path: {}", graph.format_tunnel(router, view.name),
                                         view.standby_reason->message));
