@@ -17,15 +17,20 @@ def make_proxy_handler(router, handle_request):
         def forward_request(self, body):
             address = router["api"].removeprefix("http://")
             with contextlib.closing(http.client.HTTPConnection(address, timeout=30)) as connection:
-                connection.request(self.command, self.path, body, {**self.headers, "Content-Length": len(body)})
+                headers = {**self.headers, "Content-Length": len(body)}
+                connection.request(self.command, self.path, body, headers)
                 response = connection.getresponse()
                 return response.status, response.read()
 
         def answer_request(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             request = ProxiedRequest(router["name"], self.command, self.path, body.decode())
+
+            def forward_request(text=request.body):
+                return self.forward_request(text.encode())
+
             with contextlib.suppress(OSError):
-                if response := handle_request(request, lambda text=request.body: self.forward_request(text.encode())):
+                if response := handle_request(request, forward_request):
                     self.send_response(response[0])
                     self.send_header("Content-Length", len(response[1]))
                     self.end_headers()

@@ -298,13 +298,15 @@ def test_restore_releases_no_tunnel_that_would_preempt_again(create_lab, tmp_pat
 def test_restore_works_with_head_ends_of_release_0_3_0(create_lab, tmp_path):
     def refuse_new_options(request, forward_request):
         """The router refuses the renamed options, as release 0.3.0 refuses the real ones."""
-        status, body = forward_request(re.sub("(requires_free_path|hold_down_standby)", r"new_\1", request.body))
+        renamed_body = re.sub("(requires_free_path|hold_down_standby)", r"new_\1", request.body)
+        status, body = forward_request(renamed_body)
         return status, body.replace(b'unknown field \\"new_', b'unknown field \\"')
 
     def get_paths():
         return {tunnel["name"]: tunnel["path"] for tunnel in lab.fetch("a", "tunnels")["tunnels"]}
 
-    lab = create_lab(make_topology([make_link(*ends, capacity_mbps=100) for ends in ("ab", "ac", "cb", "cd")]))
+    links = [make_link(*ends, capacity_mbps=100) for ends in ("ab", "ac", "cb", "cd")]
+    lab = create_lab(make_topology(links))
     lab.run("tunnel", "add", "a/gold", "--to", "b", "--bandwidth", 60, "--priority", 3, "--max-hops", 1)
     lab.run("tunnel", "add", "a/bulk", "--to", "b", "--bandwidth", 60)
     expected_paths = get_paths()

@@ -25,13 +25,14 @@ def test_check_excuses_only_a_standby_that_a_drain_alone_blocks(ring):
                          [("none", 10, 0), ("standby", 10, 0), ("none", 100, 1)])
 def test_check_counts_the_return_of_a_displaced_tunnel(create_lab, bulk_protection, direct_metric,
                                                        expected_status):
-    """`bulk` fills a_c, which the standby of `bank` needs. It leaves only if its drained link a_d is shorter."""
+    """`bulk` fills a_c, which the standby of `bank` needs. It leaves only if the drained a_d is shorter."""
     def make_small_link(a, b, metric=10, **fields):
         return make_link(a, b, capacity_mbps=100, metric=metric, **fields)
 
     one_way = {"b_to_a": {"capacity_mbps": 10}}
     lab = create_lab(make_topology([
-        make_small_link("a", "b"), make_small_link("a", "c"), make_small_link("c", "b", srlgs=["duct"], **one_way),
+        make_small_link("a", "b"), make_small_link("a", "c"),
+        make_small_link("c", "b", srlgs=["duct"], **one_way),
         make_small_link("a", "d", direct_metric, srlgs=["duct"]), make_small_link("c", "d", 30, **one_way),
         make_small_link("a", "e"), make_small_link("e", "d", 10 if bulk_protection == "standby" else 200)]))
     lab.add_tunnel("a", "bank", "b", 60, protection="standby")
