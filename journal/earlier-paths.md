@@ -20,7 +20,7 @@ A standby follows the same rules. It is the one LSP that can be released without
 
 ## Why tunnels still stayed down
 
-`StaggeredRestart.RarelyLeavesATunnelDown` fills random networks of 5 to 10 routers until most requests are refused, stops all routers or half of them, and starts each within 10 s.
+`StaggeredRestart.OfAllRoutersRarelyLeavesATunnelDown` fills random networks of 5 to 10 routers until most requests are refused, stops all routers or half of them, and starts each within 10 s.
 Half of the networks have one priority. The others have three, with protected tunnels and with victims that are already down.
 The first guess was that the failures were cycles, in which displaced tunnels hold each other's earlier paths. A replay of the final state showed that for only 24 of 275. In 243, a tunnel that had been down *before* the restart had come up, and such a tunnel has no path to return to.
 
@@ -29,20 +29,23 @@ The first guess was that the failures were cycles, in which displaced tunnels ho
 | Claims alone | 32 | 550 |
 | Tunnels that were down wait while a router is unreachable, and no last path is detoured | 25 | 148 |
 | A started tunnel also waits for the routers of its last path | 10 | 108 |
-| A tunnel that was down may still take its own last path (chosen) | 10 | 128 |
+| A tunnel that was down may still take its own last path | 10 | 128 |
+| And any path over a repaired link, and it may claim (chosen) | 11 | 263 |
 
-If all routers stop and there is one priority, 1 of 1,000 networks remains, of 13.
+Where all routers stop, the failures of 1,000 networks fell from 13 to 0 with one priority, and from 262 to 21 with three. Where half of them stop, they fell only from 19 to 11, and from 288 to 242.
 
 - **Detours.** A transit router detoured the attempt on a last path that was full, and so made the search that the hold-down forbids.
 - **The wait is 6 s after the last change.** On 2,000 networks, 90 failed with 6 s, 86 with 7.5 s and 85 with 10.5 s. A router may never return, and the tunnel, its standby 2 s later and their records must then fit into P4's 10 s.
 - **The wait first applied before the search.** The reason of a down tunnel then stayed stale, so it now applies to the path that the search has found.
-- **The last row** keeps the rule that a last path is taken at once. Without it, a victim waited 6 s after its preemptor's head-end had died.
+- **A last path is taken at once.** Without that rule, a victim waited 6 s after its preemptor's head-end had died.
+- **The last row** undoes two regressions: a waiting tunnel [lost a repaired link](bugs/request_takes_returned_link_from_held_restoration.md) to requests, and [its claims](bugs/absence_hold_outlasts_claim_window.md).
+  Exempting only the links that were down before the routers stopped left 130 of 2,000 in place of 138, which does not pay for its state. A head-end that has started cannot tell a repair from a start, so there a tunnel that was down can still lose a link in its first 20 s.
 
 ## What remains
 
 No rule can return every tunnel. A tunnel whose transit router stops must be rerouted within 2 s, and two of them can take each other's paths. Once a third one needs the rest of such a link, only a break before the make helps.
 A swap by the routers was designed and not built. It needs a proof, across head-ends, that the released tunnel gets its earlier path, and it takes a working tunnel down without a fault or a higher priority, which both checkers report as a violation.
-So only `apply BACKUP --return-to-paths` does that. With several priorities, most remaining tunnels are victims: a reroute or a reoptimization has given a tunnel of a higher priority a path by preemption.
+So only `apply BACKUP --return-to-paths` does that. With several priorities, a tunnel that was down can still come up after the wait, and others are victims: a reroute or a reoptimization has given a tunnel of a higher priority a path by preemption.
 
 ## Releasing a standby
 

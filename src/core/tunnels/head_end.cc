@@ -84,7 +84,7 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& t
       lifecycle_(part_, signaling, queue_, diversity_, engine_, path_hints_, reviews_),
       loader_(part_, log, queue_, lifecycle_, path_hints_),
       moves_(part_, signaling, selector_, queue_, reviews_, hold_down_, lifecycle_),
-      recovery_(part_, link_claims_, hold_down_, queue_, reviews_, lifecycle_),
+      recovery_(part_, link_claims_, queue_, reviews_, lifecycle_),
       requests_(part_, log, groups_, queue_, lifecycle_, path_hints_),
       previewer_(part_, groups_, selector_),
       tracer_(part_, signaling) {}

@@ -93,8 +93,15 @@ std::optional<TimePoint> LinkUpHoldDown::hold_path(const Setup& setup, std::span
   // A failure releases bandwidth before any record shows it.
   record_loss(ted_.get_last_failure_time());
   const TimePoint end = get_absence_hold_end(setup);
-  return get_now() < end && ted_.make_route(path) != get_last_route(setup) ? std::optional(end)
-                                                                           : std::nullopt;
+  // Requests and moves wait only for the hold-down of a link that has returned, and would then take it.
+  const auto has_returned = [this](EdgeIndex edge) {
+    return returned_links_.contains(ted_.get_graph().get_details(edge).link);
+  };
+  if (end <= get_now() || std::ranges::any_of(path, has_returned) ||
+      ted_.make_route(path) == get_last_route(setup)) {
+    return std::nullopt;
+  }
+  return end;
 }
 
 std::optional<TimePoint> LinkUpHoldDown::hold_search(Setup& setup) {

@@ -30,11 +30,9 @@ class LinkUpHoldDown : HeadEndPart {
   // Returns until when `setup` may try only its last path, if it is held. The first searches after a cut
   // never are.
   [[nodiscard]] std::optional<TimePoint> hold_search(Setup& setup);
-  // Routers that stop leave the bandwidth of their tunnels free. So until the returned time, the restoration
-  // `setup` takes only its last path, if its tunnel was down before, or awaits a router of that path since
-  // the start.
-  [[nodiscard]] TimePoint get_absence_hold_end(const Setup& setup) const;
-  // Returns that time if it keeps `setup`, which may be of any kind, from `path`.
+  // Routers that stop leave the bandwidth of their tunnels free. Returns until when `setup` must not take
+  // `path` for that reason: its tunnel was down before, or has awaited a router of its last path since the
+  // start.
   [[nodiscard]] std::optional<TimePoint> hold_path(const Setup& setup, std::span<const EdgeIndex> path);
   // Returns from when a standby that is due at `time` may search. The held restorations go first.
   [[nodiscard]] TimePoint get_standby_search_time(TimePoint time) const;
@@ -55,6 +53,7 @@ class LinkUpHoldDown : HeadEndPart {
 
  private:
   void record_loss(TimePoint time);
+  [[nodiscard]] TimePoint get_absence_hold_end(const Setup& setup) const;
   [[nodiscard]] bool has_unreachable_router() const;
   [[nodiscard]] bool crosses_unreachable_router(const Route& route) const;
   [[nodiscard]] bool has_just_returned(EdgeIndex edge) const;

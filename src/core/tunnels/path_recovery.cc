@@ -91,8 +91,10 @@ void PathRecovery::send_offers(std::span<const EdgeIndex> edges, std::span<const
     const Tunnel& tunnel = *table_.find(id);
     for (const LspRole role : {LspRole::kActive, LspRole::kStandby}) {
       if (const Lsp* lsp = tunnel.find_lsp(role); is_displaced(tunnel, lsp)) {
+        const EdgeList kept_edges = list_earlier_edges(tunnel);
         for (const EdgeIndex edge : lsp->edges) {
-          if (const auto offer = offers.find(edge); offer != offers.end()) {
+          if (const auto offer = offers.find(edge);
+              offer != offers.end() && std::ranges::count(kept_edges, edge) == 0) {
             const Mbps bandwidth_mbps = lsp->demand->spec.bandwidth_mbps;
             offer->second.offered_mbps += bandwidth_mbps;
             offer->second.assured_mbps += can_vacate(tunnel, role, edge) ? bandwidth_mbps : 0;
@@ -104,6 +106,14 @@ void PathRecovery::send_offers(std::span<const EdgeIndex> edges, std::span<const
   std::ranges::for_each(edges, [&](EdgeIndex edge) { claims_.send_offer(edge, offers[edge]); });
 }
 
+EdgeList PathRecovery::list_earlier_edges(const Tunnel& tunnel) const {
+  EdgeList edges;
+  for (const Route& route : tunnel.earlier_paths.routes) {
+    std::ranges::copy(ted_.resolve_route(table_.get_own_id(), route), std::back_inserter(edges));
+  }
+  return edges;
+}
+
 // Only a claim that needs a release needs assured offers.
 bool PathRecovery::can_vacate(const Tunnel& tunnel, LspRole role, EdgeIndex edge) const {
   const LinkClaim* claim = claims_.find_claim(edge);
@@ -111,11 +121,14 @@ bool PathRecovery::can_vacate(const Tunnel& tunnel, LspRole role, EdgeIndex edge
     return false;
   }
   context_.budget.charge(kRecoveryVisitUnits);
-  return can_release(tunnel, role, claim->release_priority) ||
-         std::ranges::any_of(list_targets(tunnel), [&](const Target& target) {
-           return !target.is_degraded && std::ranges::count(target.edges, edge) == 0 &&
-                  is_assured(tunnel, target);
-         });
+  if (can_release(tunnel, role, claim->release_priority)) {
+    return true;
+  }
+  const std::vector<Target> targets = list_targets(tunnel);
+  return std::ranges::any_of(targets, [&](const Target& target) {
+    return !target.is_degraded && (role == LspRole::kStandby || keeps_standby(tunnel, target, targets)) &&
+           std::ranges::count(target.edges, edge) == 0 && is_assured(tunnel, target);
+  });
 }
 
 bool PathRecovery::can_release(const Tunnel& tunnel, LspRole role, Priority priority) const {
@@ -156,7 +169,11 @@ std::vector<PathRecovery::Target> PathRecovery::list_targets(const Tunnel& tunne
         target.full_edges.push_back(edge);
       }
       const bool is_new = std::ranges::count(query.credits, edge, &Credit::edge) == 0;
-      target.is_degraded |= verdict.is_congested || (is_new && ted_.get_graph().get_edge(edge).is_unstable);
+      // The query admits the drained links of the standby path too.
+      const bool is_new_drain =
+          verdict.is_drained && tunnel.active && std::ranges::count(tunnel.active->edges, edge) == 0;
+      target.is_degraded |=
+          verdict.is_congested || is_new_drain || (is_new && ted_.get_graph().get_edge(edge).is_unstable);
     }
   }
   return targets;
@@ -164,6 +181,18 @@ std::vector<PathRecovery::Target> PathRecovery::list_targets(const Tunnel& tunne
 
 bool PathRecovery::is_diverse_from_active(const Tunnel& tunnel, const Target& target) const {
   return assess_diversity(ted_.get_graph(), tunnel.active->edges, target.edges) == Diversity::kNode;
+}
+
+bool PathRecovery::keeps_standby(const Tunnel& tunnel, const Target& target,
+                                 std::span<const Target> targets) const {
+  const auto is_diverse = [&](const EdgeList& edges) {
+    return assess_diversity(ted_.get_graph(), target.edges, edges) == Diversity::kNode;
+  };
+  const Lsp* standby = tunnel.find_standby();
+  return standby == nullptr || is_diverse(standby->edges) ||
+         std::ranges::any_of(targets, [&](const Target& other) {
+           return other.full_edges.empty() && !other.is_degraded && is_diverse(other.edges);
+         });
 }
 
 bool PathRecovery::visit_lost_tunnel(Tunnel& tunnel) {
@@ -194,8 +223,13 @@ bool PathRecovery::visit_lost_tunnel(Tunnel& tunnel) {
 
 void PathRecovery::recover_down_tunnel(Tunnel& tunnel, std::span<const Target> targets) {
   Setup* setup = tunnel.reroute.get();
-  if (setup == nullptr || !setup->is_in<setup_state::Blocked>() ||
-      get_now() + 2 * kRecoveryPassInterval < hold_down_.get_absence_hold_end(*setup)) {
+  if (setup == nullptr || !setup->is_in<setup_state::Blocked>()) {
+    return;
+  }
+  // A tunnel that was down before the start waits for those that were up, until just before it would search.
+  if (tunnel.state.find<tunnel_state::Down>()->last_path.route.empty() && setup->claiming_since != kNever &&
+      get_now() < setup->started + kTopologySettlingTime &&
+      get_now() + 2 * kRecoveryPassInterval < setup->timer) {
     return;
   }
   const auto target = std::ranges::find_if(targets, &EdgeList::empty, &Target::full_edges);
@@ -240,8 +274,9 @@ bool PathRecovery::visit_displaced_tunnel(Tunnel& tunnel) {
   const bool is_active_displaced = is_displaced(tunnel, tunnel.find_lsp(LspRole::kActive));
   const bool is_standby_displaced = is_displaced(tunnel, standby);
   bool is_waiting = false;
-  for (const Target& target :
-       is_active_displaced || is_standby_displaced ? list_targets(tunnel) : std::vector<Target>()) {
+  const std::vector<Target> targets =
+      is_active_displaced || is_standby_displaced ? list_targets(tunnel) : std::vector<Target>();
+  for (const Target& target : targets) {
     const LinkClaim* claim = is_active_displaced ? find_claim(*tunnel.active, target.edges) : nullptr;
     bool moves_standby = false;
     if (claim == nullptr && is_standby_displaced) {
@@ -250,6 +285,10 @@ bool PathRecovery::visit_displaced_tunnel(Tunnel& tunnel) {
       claim = moves_standby || is_active_displaced ? find_claim(*standby, target.edges) : nullptr;
     }
     if (claim == nullptr || target.is_degraded) {
+      continue;
+    }
+    if (!moves_standby && !keeps_standby(tunnel, target, targets) &&
+        !(claim->is_release_useful && can_release(tunnel, LspRole::kStandby, claim->release_priority))) {
       continue;
     }
     is_waiting = true;
@@ -276,7 +315,7 @@ void PathRecovery::schedule_reoptimization(Tunnel& tunnel, TimePoint time) {
 // links, and without one a protected tunnel gives it up.
 bool PathRecovery::leave_claimed_link(Tunnel& tunnel, LspRole role) {
   const Lsp* lsp = tunnel.find_lsp(role);
-  LinkClaim* claim = is_displaced(tunnel, lsp) ? find_claim(*lsp, {}) : nullptr;
+  LinkClaim* claim = is_displaced(tunnel, lsp) ? find_claim(*lsp, list_earlier_edges(tunnel)) : nullptr;
   if (claim == nullptr || claim->release_mbps == 0) {
     return false;
   }

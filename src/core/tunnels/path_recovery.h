@@ -14,14 +14,9 @@ namespace pomona {
 
 class PathRecovery : HeadEndPart {
  public:
-  PathRecovery(const HeadEndPart& part, LinkClaims& claims, const LinkUpHoldDown& hold_down,
-               SetupQueue& setups, ReviewQueue& reviews, TunnelLifecycle& lifecycle)
-      : HeadEndPart(part),
-        claims_(claims),
-        hold_down_(hold_down),
-        setups_(setups),
-        reviews_(reviews),
-        lifecycle_(lifecycle) {}
+  PathRecovery(const HeadEndPart& part, LinkClaims& claims, SetupQueue& setups, ReviewQueue& reviews,
+               TunnelLifecycle& lifecycle)
+      : HeadEndPart(part), claims_(claims), setups_(setups), reviews_(reviews), lifecycle_(lifecycle) {}
 
   // Links have returned, or the saved tunnels are being loaded.
   void start_recovery();
@@ -40,12 +35,14 @@ class PathRecovery : HeadEndPart {
     Route route;
     EdgeList edges;
     EdgeList full_edges;
-    bool is_degraded = false;  // It has a link that is unstable or would be congested, so no LSP moves to it.
+    bool is_degraded = false;  // A link is drained, unstable or would be congested, so no LSP moves to it.
   };
 
   void start_pass();
   // `ids` are the tunnels on the claimed `edges`.
   void send_offers(std::span<const EdgeIndex> edges, std::span<const TunnelId> ids);
+  // The tunnel keeps these, as far as the database has them, since it has taken them from no other one.
+  [[nodiscard]] EdgeList list_earlier_edges(const Tunnel& tunnel) const;
   // Whether the LSP of `role`, which is displaced, is known to be able to leave `edge`.
   [[nodiscard]] bool can_vacate(const Tunnel& tunnel, LspRole role, EdgeIndex edge) const;
   // Whether a protected tunnel may give up the LSP of `role` for a tunnel of `priority`.
@@ -57,6 +54,9 @@ class PathRecovery : HeadEndPart {
   [[nodiscard]] bool visit_displaced_tunnel(Tunnel& tunnel);
   [[nodiscard]] std::vector<Target> list_targets(const Tunnel& tunnel) const;
   [[nodiscard]] bool is_diverse_from_active(const Tunnel& tunnel, const Target& target) const;
+  // Whether the present standby, or another one of `targets`, can protect an active LSP on `target`.
+  [[nodiscard]] bool keeps_standby(const Tunnel& tunnel, const Target& target,
+                                   std::span<const Target> targets) const;
   // Returns the covered claim for a link of `lsp` that is not among `kept_edges`, or nullptr.
   [[nodiscard]] LinkClaim* find_claim(const Lsp& lsp, std::span<const EdgeIndex> kept_edges) const;
   void recover_down_tunnel(Tunnel& tunnel, std::span<const Target> targets);
@@ -71,7 +71,6 @@ class PathRecovery : HeadEndPart {
   void schedule_reoptimization(Tunnel& tunnel, TimePoint time);
 
   LinkClaims& claims_;
-  const LinkUpHoldDown& hold_down_;
   SetupQueue& setups_;
   ReviewQueue& reviews_;
   TunnelLifecycle& lifecycle_;

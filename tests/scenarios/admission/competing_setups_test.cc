@@ -83,6 +83,17 @@ TEST_F(PostponedRestoration, PrecedesARequestOfAnotherHeadEnd) {
   expect_restoration();
 }
 
+TEST_F(PostponedRestoration, IsNotPostponedFurtherByAnUnreachableRouter) {
+  wait_for_convergence();
+  apply_action(KillRouterAction{"c"});
+  run_for(2s);
+  repair_link("ab3");
+  run_for(2500ms);
+
+  EXPECT_THAT(get_path("a/lost"), ElementsAre("ab3"));
+  apply_action(StartRouterAction{"c"});
+}
+
 // An expected failure: see journal/bugs/postponed_restoration_loses_room_to_move.md.
 TEST_F(PostponedRestoration, StillLosesToARequestOfAHeadEndThatHasSeenNoFailure) {
   wait_for_convergence();

@@ -25,6 +25,13 @@ class EarlierPath : public Scenario {
     std::ranges::for_each(routers, [this](char router) { apply_action(StartRouterAction{{router}}); });
   }
 
+  void cut_links_one_by_one(const LinkNames& links) {
+    for (const std::string& link : links) {
+      cut_link(link);
+      run_for(2s);
+    }
+  }
+
   // a/plain fills ac on its way to x, so a/bank has its standby over d.
   void start_with_standby_beside_a_full_link() {
     start_network({{"ab"}, {"bz"}, {"ac"}, {"cz", 1000, 20}, {"cx"}, {"ad", 1000, 50}, {"dz", 1000, 50}});
@@ -261,6 +268,61 @@ TEST_F(ClaimedLink, KeepsTheStandbyThatHadItBeforeAllRoutersStopped) {
   start_routers("awyz");
   wait_for_convergence();
   EXPECT_THAT(get_tunnel("a/voice").standby_path, ElementsAre("azspare"));
+}
+
+TEST_F(ClaimedLink, IsLeftWhileAnUnrelatedRouterIsUnreachable) {
+  start_with_down_tunnel({{"az1", 500, 30}, {"zx"}});
+  cut_link("azspare");
+  add_tunnel("a/voice", {.tail_end = "z", .bandwidth_mbps = 500});
+  repair_link("azspare");
+  cut_link("az1");
+  run_for(8s);
+  kill_routers("x");
+  run_for(2s);
+  repair_link("az1");
+  repair_link("ya");
+  wait_for_convergence();
+  EXPECT_TRUE(get_tunnel("y/bulk").is_up);
+  start_routers("x");
+}
+
+TEST_F(ClaimedLink, IsNotLeftAtTheCostOfAStandbyOfAHigherPriority) {
+  start_with_down_tunnel(
+      {{"az1", 500, 10, 1ms, {"conduit"}}, {"az2", 500, 15}, {"az3", 500, 40, 1ms, {"conduit"}}});
+  add_tunnel("a/voice", make_protected_spec("z", 500, 0));
+  cut_links_one_by_one({"az1", "az2"});
+  ASSERT_THAT(get_path("a/voice"), ElementsAre("azspare"));
+  repair_link("ya");
+  repair_link("az1");
+  wait_for_convergence();
+  EXPECT_THAT(get_tunnel("a/voice").standby_path, testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(ClaimedLink, IsNotLeftForADrainedLinkOfTheStandby) {
+  start_with_down_tunnel({{"am1", 500, 5}, {"mz", 500, 5}, {"az2", 500, 20}, {"am2", 500, 40}});
+  add_tunnel("a/voice", make_protected_spec("z", 500));
+  cut_links_one_by_one({"am1", "az2"});
+  set_drain({DrainKind::kLink, "mz"}, true);
+  run_for(4s);
+  ASSERT_THAT(get_tunnel("a/voice").standby_path, ElementsAre("am2", "mz"));
+  repair_link("ya");
+  repair_link("am1");
+  wait_for_convergence();
+  EXPECT_THAT(get_path("a/voice"), ElementsAre("azspare"));
+}
+
+TEST_F(EarlierPath, LinkThatATunnelHasKeptIsNotVacated) {
+  start_network({{"am"}, {"mz"}, {"mz2", 1000, 20}, {"az", 1000, 50}, {"mx"}});
+  add_tunnel("a/bank", make_protected_spec("z", 400));
+  add_tunnel("a/small", {.tail_end = "m", .bandwidth_mbps = 300, .constraints = {.max_hops = 1}});
+  add_tunnel("a/gold",
+             {.tail_end = "m", .bandwidth_mbps = 500, .priority = 3, .constraints = {.max_hops = 1}});
+  set_drain({DrainKind::kLink, "mz"}, true);
+  cut_links_one_by_one({"mx"});
+  ASSERT_FALSE(get_tunnel("a/small").is_up);
+  repair_link("mx");
+  wait_for_convergence();
+  EXPECT_THAT(get_tunnel("a/bank").standby_path, testing::Not(testing::IsEmpty()));
 }
 
 TEST_F(ClaimedLink, DoesNotEndAHoldDownWhenItReturns) {

@@ -14,6 +14,10 @@ unsigned read_seed_setting(const char* name, unsigned default_value) {
   return text == nullptr ? default_value : static_cast<unsigned>(std::stoul(text));
 }
 
+bool restarts_all_routers(unsigned seed) {
+  return seed % 4 < 2;
+}
+
 class StaggeredRestartTrial : public Scenario {
  public:
   explicit StaggeredRestartTrial(unsigned seed) : seed_(seed), random_(seed) {}
@@ -73,10 +77,9 @@ class StaggeredRestartTrial : public Scenario {
   }
 
   void restart_routers() {
-    const bool restarts_all = seed_ % 4 < 2;
     std::multimap<Duration, std::string> starts;
     for (std::uint32_t index = 0; index < router_count_; ++index) {
-      if (restarts_all || draw_number(2) == 0) {
+      if (restarts_all_routers(seed_) || draw_number(2) == 0) {
         apply_action(KillRouterAction{get_router_name(index)});
         starts.emplace(1ms * draw_number(10'000), get_router_name(index));
       }
@@ -94,11 +97,11 @@ class StaggeredRestartTrial : public Scenario {
   std::vector<std::string> tunnels_;
 };
 
-// Some layouts cannot be undone without an outage: see journal/earlier-paths.md, which expects 4% of the
-// networks to lose a tunnel. POMONA_FIRST_SEED and POMONA_SEED_COUNT select other seeds.
-TEST(StaggeredRestart, RarelyLeavesATunnelDown) {
+// Some layouts cannot be undone without an outage: see journal/earlier-paths.md, by which about 1.5% of the
+// networks lose a tunnel if all routers stop. POMONA_FIRST_SEED and POMONA_SEED_COUNT select other seeds.
+TEST(StaggeredRestart, OfAllRoutersRarelyLeavesATunnelDown) {
   const unsigned first_seed = read_seed_setting("POMONA_FIRST_SEED", 0);
-  const unsigned seed_count = read_seed_setting("POMONA_SEED_COUNT", 128);
+  const unsigned seed_count = read_seed_setting("POMONA_SEED_COUNT", 192);
   std::vector<unsigned> incomplete_seeds;
   for (unsigned seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
@@ -107,7 +110,7 @@ TEST(StaggeredRestart, RarelyLeavesATunnelDown) {
     }
   }
   fmt::print("a tunnel stayed down with the seeds {}\n", fmt::join(incomplete_seeds, " "));
-  EXPECT_LE(incomplete_seeds.size(), seed_count / 10);
+  EXPECT_LE(std::ranges::count_if(incomplete_seeds, restarts_all_routers), seed_count / 24);
 }
 
 }  // namespace

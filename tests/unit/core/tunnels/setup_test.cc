@@ -330,7 +330,7 @@ TEST_F(SetupTest, ReturningLinksHoldASearchForAtMostThreeSeconds) {
 
   for (const Duration end : {2250ms, 3000ms}) {
     advance_time(1s);
-    hold_down.handle_links_returned();
+    hold_down.handle_links_returned({});
     EXPECT_EQ(hold_down.hold_search(setup), start + end);
   }
   advance_time(1s);
