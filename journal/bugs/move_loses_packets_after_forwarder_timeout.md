@@ -6,4 +6,4 @@ Status: open
 - **Cause:** the router releases the Resv at its timeout, so that a dead forwarder blocks no request and no drain.
 - **Tried:** only the loss's visibility is fixed: it counts in `forwarder_timeouts`, and after 2 s the switch reads unverified. In two moves of 20,000 tunnels on 4 busy cores, the three that carried packets lost none.
   Refusing an optional move at the timeout is untried. It needs a new refusal in signaling, and a rule for drains that then cannot finish.
-- **Test:** `Forwarding.LateForwarderOfAHeadEndCountsAsATimeout` shows the loss at a head-end.
+- **Test:** `tests/known_issues/scripts/move_loses_packets_after_forwarder_timeout.py`. `Forwarding.LateForwarderOfAHeadEndCountsAsATimeout` shows the loss at a head-end.

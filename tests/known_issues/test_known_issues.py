@@ -31,6 +31,7 @@ EXTENDED_TIMEOUT_S = 3600
 EXTENDED_SCRIPTS = {
     "churn_on_long_links_times_out_requests",
     "overload_collapses_network",
+    "starved_checker_blames_routers",
     "upgrade_leaves_tunnel_down_in_full_network",
     # Any change of the routers can alter the timing of a seed, and the search for another takes long.
     *(script.stem for script in SCRIPTS if "exploration_support" in script.read_text()),
