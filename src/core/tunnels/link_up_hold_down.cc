@@ -18,10 +18,6 @@ TimePoint compute_end_time(TimePoint held_since, TimePoint last_return_time) {
   return std::min(last_return_time + kLinkUpHoldDown, held_since + kMaxHoldDown);
 }
 
-const Route& get_last_route(const Setup& restoration) {
-  return restoration.tunnel->state.find<tunnel_state::Down>()->last_path.route;
-}
-
 }  // namespace
 
 void LinkUpHoldDown::handle_links_returned(std::span<const EdgeIndex> edges) {
@@ -30,17 +26,9 @@ void LinkUpHoldDown::handle_links_returned(std::span<const EdgeIndex> edges) {
   }
   last_return_time_ = get_now();
   // In a network that starts, no link has been lost.
-  for (const EdgeIndex edge : last_loss_time_ == TimePoint::min() ? edges.first(0) : edges) {
+  for (const EdgeIndex edge : has_seen_loss_ ? edges : edges.first(0)) {
     returned_links_[ted_.get_graph().get_details(edge).link] = get_now();
   }
-}
-
-void LinkUpHoldDown::record_loss(TimePoint time) {
-  if (first_loss_time_ == TimePoint::min() ||
-      std::max(last_loss_time_, last_return_time_) + kAbsenceHoldDown <= time) {
-    first_loss_time_ = time;
-  }
-  last_loss_time_ = std::max(last_loss_time_, time);
 }
 
 bool LinkUpHoldDown::has_unreachable_router() const {
@@ -67,41 +55,23 @@ bool LinkUpHoldDown::crosses_unreachable_router(const Route& route) const {
   return false;
 }
 
-TimePoint LinkUpHoldDown::get_absence_hold_end(const Setup& setup) const {
-  const bool was_down_at_loss = setup.started + kTopologySettlingTime < first_loss_time_;
-  const TimePoint limit = (was_down_at_loss ? first_loss_time_ : setup.started) + kMaxAbsenceHoldDown;
-  if ((!was_down_at_loss && setup.kind != SetupKind::kStart) || limit <= get_now()) {
-    return TimePoint::min();
-  }
-  const TimePoint return_time = std::max(last_return_time_, setup.started);
-  const TimePoint end = std::min(limit, std::max(return_time, last_loss_time_) + kAbsenceHoldDown);
-  const Route& last_route = get_last_route(setup);
-  if (!was_down_at_loss && !last_route.empty()) {
-    return crosses_unreachable_router(last_route) ? end : TimePoint::min();
-  }
-  if (get_now() < end && has_unreachable_router()) {
-    return end;
-  }
-  // By then the records show a lost router, and the tunnels that were up have searched and made their claims.
-  return std::min(limit, std::max(last_loss_time_ + kLinkUpHoldDown, return_time + kMaxHoldDown));
-}
-
-std::optional<TimePoint> LinkUpHoldDown::hold_path(const Setup& setup, std::span<const EdgeIndex> path) {
-  if (!setup.is_restoration() || (!setup.was_blocked && setup.kind != SetupKind::kStart)) {
-    return std::nullopt;
-  }
-  // A failure releases bandwidth before any record shows it.
-  record_loss(ted_.get_last_failure_time());
-  const TimePoint end = get_absence_hold_end(setup);
+std::optional<TimePoint> LinkUpHoldDown::hold_path(const Setup& setup,
+                                                   std::span<const EdgeIndex> path) const {
+  const TimePoint limit = setup.started + kMaxAbsenceHoldDown;
   // Requests and moves wait only for the hold-down of a link that has returned, and would then take it.
   const auto has_returned = [this](EdgeIndex edge) {
     return returned_links_.contains(ted_.get_graph().get_details(edge).link);
   };
-  if (end <= get_now() || std::ranges::any_of(path, has_returned) ||
-      ted_.make_route(path) == get_last_route(setup)) {
+  if (setup.kind != SetupKind::kStart || limit <= get_now() || std::ranges::any_of(path, has_returned)) {
     return std::nullopt;
   }
-  return end;
+  // A tunnel without a last path was down before the start. Those that were up make their claims first.
+  const Route& last_route = setup.tunnel->state.find<tunnel_state::Down>()->last_path.route;
+  const bool awaits_router =
+      last_route.empty() ? has_unreachable_router() : crosses_unreachable_router(last_route);
+  const Duration wait = awaits_router ? kAbsenceHoldDown : last_route.empty() ? kMaxHoldDown : Duration{};
+  const TimePoint end = std::min(limit, std::max(last_return_time_, setup.started) + wait);
+  return get_now() < end ? std::optional(end) : std::nullopt;
 }
 
 std::optional<TimePoint> LinkUpHoldDown::hold_search(Setup& setup) {

@@ -23,17 +23,16 @@ class LinkUpHoldDown : HeadEndPart {
 
   // `edges` is empty if only a drain has ended.
   void handle_links_returned(std::span<const EdgeIndex> edges);
-  void handle_links_lost() { record_loss(get_now()); }
+  void handle_links_lost() { has_seen_loss_ = true; }
   [[nodiscard]] bool are_links_returning() const {
     return get_now() < last_return_time_ + kTopologySettlingTime;
   }
   // Returns until when `setup` may try only its last path, if it is held. The first searches after a cut
   // never are.
   [[nodiscard]] std::optional<TimePoint> hold_search(Setup& setup);
-  // Routers that stop leave the bandwidth of their tunnels free. Returns until when `setup` must not take
-  // `path` for that reason: its tunnel was down before, or has awaited a router of its last path since the
-  // start.
-  [[nodiscard]] std::optional<TimePoint> hold_path(const Setup& setup, std::span<const EdgeIndex> path);
+  // Routers that have not started yet leave the bandwidth of their tunnels free. Returns until when a tunnel
+  // of a head-end that has started must not take `path` for that reason.
+  [[nodiscard]] std::optional<TimePoint> hold_path(const Setup& setup, std::span<const EdgeIndex> path) const;
   // Returns from when a standby that is due at `time` may search. The held restorations go first.
   [[nodiscard]] TimePoint get_standby_search_time(TimePoint time) const;
   // From `time` on, or never, other setups leave enough free bandwidth for `setup`.
@@ -52,8 +51,6 @@ class LinkUpHoldDown : HeadEndPart {
   void import_state(const wire::HandoverReoptimization& encoded);
 
  private:
-  void record_loss(TimePoint time);
-  [[nodiscard]] TimePoint get_absence_hold_end(const Setup& setup) const;
   [[nodiscard]] bool has_unreachable_router() const;
   [[nodiscard]] bool crosses_unreachable_router(const Route& route) const;
   [[nodiscard]] bool has_just_returned(EdgeIndex edge) const;
@@ -61,9 +58,7 @@ class LinkUpHoldDown : HeadEndPart {
   LinkClaims& link_claims_;
   TimePoint last_return_time_ = TimePoint::min();
   absl::btree_map<LinkId, TimePoint> returned_links_;  // In the latest series of returns, and when.
-  // Of the latest series of link losses and returns.
-  TimePoint first_loss_time_ = TimePoint::min();
-  TimePoint last_loss_time_ = TimePoint::min();
+  bool has_seen_loss_ = false;
   TimePoint end_time_;
   std::array<Mbps, kPriorityCount> claimed_mbps_{};  // By priority.
 };

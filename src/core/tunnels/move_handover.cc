@@ -69,10 +69,7 @@ void MoveRollback::import_state(const wire::HandoverReoptimization& encoded) {
 void LinkUpHoldDown::export_state(wire::HandoverReoptimization& encoded) const {
   encoded.set_link_return_time(encode_time(last_return_time_));
   encoded.set_hold_down_end_time(encode_time(end_time_));
-  if (last_loss_time_ != TimePoint::min()) {
-    encoded.set_first_link_loss_time(encode_time(first_loss_time_));
-    encoded.set_last_link_loss_time(encode_time(last_loss_time_));
-  }
+  encoded.set_has_seen_link_loss(has_seen_loss_);
   for (const auto& [link, time] : returned_links_) {
     encoded.add_returned_links(to_integer(link));
     encoded.add_link_return_times(encode_time(time));
@@ -82,10 +79,7 @@ void LinkUpHoldDown::export_state(wire::HandoverReoptimization& encoded) const {
 void LinkUpHoldDown::import_state(const wire::HandoverReoptimization& encoded) {
   last_return_time_ = decode_time(encoded.link_return_time());
   end_time_ = decode_time(encoded.hold_down_end_time());
-  if (encoded.has_last_link_loss_time()) {
-    first_loss_time_ = decode_time(encoded.first_link_loss_time());
-    last_loss_time_ = decode_time(encoded.last_link_loss_time());
-  }
+  has_seen_loss_ = encoded.has_seen_link_loss();
   for (int index = 0; index < encoded.returned_links_size(); ++index) {
     returned_links_[LinkId{encoded.returned_links(index)}] =
         decode_time(encoded.link_return_times().at(index));

@@ -81,7 +81,11 @@ Selection PathSelector::select_suggested_path(const Setup& setup) const {
        assess_diversity(ted_.get_graph(), setup.tunnel->active->edges, edges) != Diversity::kNode)) {
     return SearchCursor{SearchStage::kUnreserved};
   }
-  SelectedPath path = make_selected(setup, std::move(edges), AdmissionLevel::kUnreservedOnly);
+  // Only the link owners can keep the LSPs that give way from congesting a link together.
+  const bool gives_way =
+      setup.kind == SetupKind::kRecoveryMove && (!is_standby || setup.tunnel->find_standby() != nullptr);
+  SelectedPath path = make_selected(
+      setup, std::move(edges), gives_way ? AdmissionLevel::kUncongested : AdmissionLevel::kUnreservedOnly);
   path.is_standby = is_standby;
   // A detour from a last path would take the bandwidth of others that the hold-down protects.
   if (setup.kind == SetupKind::kStart || (setup.is_restoration() && setup.has_waited())) {

@@ -169,12 +169,13 @@ class DownTunnel : public EarlierPath {
   const TunnelSpec spec_{.tail_end = "z", .bandwidth_mbps = 600};
 };
 
-TEST_F(DownTunnel, LeavesTheBandwidthOfAHeadEndThatReboots) {
-  kill_routers("y");
-  run_for(5s);
-  start_routers("y");
-  wait_for_convergence();
-  EXPECT_TRUE(get_tunnel("y/owner").is_up);
+TEST_F(DownTunnel, TakesFreedBandwidthAtOnceBesideAnUnreachableRouter) {
+  kill_routers("w");
+  run_for(2s);
+  ASSERT_TRUE(delete_tunnel("y/owner"));
+  run_for(1s);
+  EXPECT_TRUE(get_tunnel("a/waiting").is_up);
+  start_routers("w");
 }
 
 TEST_F(DownTunnel, LeavesTheBandwidthOfAHeadEndThatStartsLate) {
@@ -187,7 +188,8 @@ TEST_F(DownTunnel, LeavesTheBandwidthOfAHeadEndThatStartsLate) {
 }
 
 TEST_F(DownTunnel, TakesTheBandwidthOfAHeadEndThatStaysDown) {
-  kill_routers("y");
+  kill_routers("ay");
+  start_routers("a");
   wait_for_convergence();
   EXPECT_TRUE(get_tunnel("a/waiting").is_up);
 }
@@ -309,6 +311,22 @@ TEST_F(ClaimedLink, IsNotLeftForADrainedLinkOfTheStandby) {
   repair_link("am1");
   wait_for_convergence();
   EXPECT_THAT(get_path("a/voice"), ElementsAre("azspare"));
+}
+
+TEST_F(ClaimedLink, IsNotLeftByTwoTunnelsThatTogetherCongestALink) {
+  start_with_down_tunnel({{"az1", 590, 10}, {"ba", 290}, {"ca", 290}});
+  for (const char* name : {"b/t", "c/t"}) {
+    add_tunnel(name, {.tail_end = "z", .bandwidth_mbps = 290, .priority = 0});
+  }
+  cut_links_one_by_one({"az1"});
+  set_load("az1", 200);
+  run_for(3s);
+  repair_link("ya");
+  repair_link("az1");
+  for (int step = 0; step < 100; ++step) {
+    run_for(50ms);
+    ASSERT_LE(get_link("az1").reserved_mbps, 290);
+  }
 }
 
 TEST_F(EarlierPath, LinkThatATunnelHasKeptIsNotVacated) {
