@@ -30,8 +30,8 @@ Each state names its replica set K and its witnesses W. The list is in the state
 Let a start adopt a state S, although an entry was committed under a later set. Consider the first change after S.
 
 - **The change kept a majority of K, added no majority, and every member answered.** Then a read quorum of K contains a replica that has a later state or is no longer caught up under K. So S is not the best state.
-- **Any other change** carries W and K in its state, and commits nothing until all of W, or all of K, have stored the new set. A crash does not end that wait, since the next start adopts the lists.
-  If all of K know, S is not the best state. Otherwise the start reads a witness, whose record names a set that is later than S.
+- **Any other change** carries W and K in its state, and commits nothing until all of W have stored the new set, or so many of K that the rest are no read quorum. A crash does not end that wait, since the next start adopts the lists.
+  In the latter case, S is not the best state. Otherwise the start reads a witness, whose record names a set that is later than S.
 
 This needs four conditions.
 
@@ -58,6 +58,7 @@ The second case also covers the replacement of one of two unreachable replicas, 
 - **Three caught-up replicas and an intact disk need no witness.** That was built first, to keep the crash of an isolated router as it was. But three replicas that keep running behind a partition can be replaced too.
   Without the exception, no other one of 1,090 scenarios changed its result, and the rule is shorter.
 - **The neighbors suffice.** In a ring both may be replicas. The list is therefore filled up to two from the neighbors of the replicas, which each hello returns.
+- **All former replicas can stand in for the witnesses.** One of them is usually dead. In seed 83002323, a retained replica crashed during a plain replacement, and writes then waited for a partition to heal.
 - **The witnesses can store a change before it begins.** A withdrawn change would then block later starts for good. They store the notice of the established set instead, and writes wait.
 
 ## Costs
@@ -65,7 +66,7 @@ The second case also covers the replacement of one of two unreachable replicas, 
 - **A router that reaches none of its witnesses stays not ready after a crash or a stop,** unless at most one other router is unreachable. It signals and forwards its saved tunnels meanwhile, and `router restart` needs no witness.
   The checkers' rule for readiness had to admit exactly this case, which 10 of 1,500 seeds of `sim explore` reach.
 - A start is ready only after the first adjacency to a witness, or one poll.
-- A change that former replicas may miss takes one flood and a second epoch longer. It waits for a dead witness, or one of release 0.3.0, until that or all former replicas return, or the operator runs `recover`.
+- A change that former replicas may miss takes one flood and a second epoch longer. It waits for a dead witness, or one of release 0.3.0, until that or enough former replicas return, or the operator runs `recover`.
 - A router with one replica no longer needs every router for a start.
 - A witness has one row and about 40 bytes of its record for each log that has changed its replicas. A network that has changed none has no new row, message or record.
   The versions of the formats and protocols stay, since all fields are additions.

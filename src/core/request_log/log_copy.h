@@ -29,8 +29,8 @@ struct LogPosition {
 // Each list is sorted. See OwnerWitnesses.
 struct WitnessLists {
   ReplicaNames current;
-  // No entry commits under the state until all of `former`, or all of `former_replicas`, know its replica
-  // set.
+  // No entry commits under the state until all of `former` know its replica set, or some and all but one of
+  // `former_replicas`.
   ReplicaNames former;
   ReplicaNames former_replicas;
 };

@@ -71,8 +71,14 @@ void OwnerWitnesses::begin_epoch(const LogHeader& previous) {
       previous.replicas != replicas && !sent_witnesses_.empty() &&
       (may_miss_change(previous.replicas, replicas) ||
        !std::ranges::all_of(membership_.get_active_sessions(), &ReplicaSession::has_answered))) {
+    // One list can stand for several sets only if one uninformed replica is a read quorum of none.
+    const bool is_mergeable =
+        lists_.former.empty() || std::min(lists_.former_replicas.size(), previous.replicas.size()) > 1;
     merge_names(lists_.former, sent_witnesses_);
     merge_names(lists_.former_replicas, previous.replicas);
+    if (!is_mergeable) {
+      lists_.former_replicas.clear();
+    }
   }
   merge_names(sent_witnesses_, lists_.current);
 }
@@ -92,8 +98,10 @@ ReplicaNames OwnerWitnesses::list_uninformed_witnesses(const LogHeader& state) c
     const ReplicaSession* session = membership_.find_session(replica);
     return session != nullptr && session->find_synced_index(state.position.epoch).has_value();
   };
+  const ReplicaNames& replicas = state.witnesses.former_replicas;
+  const std::ptrdiff_t informed_count = std::ranges::count_if(replicas, is_replica_informed);
   if (waived_epoch_ == state.replica_set_epoch ||
-      std::ranges::all_of(state.witnesses.former_replicas, is_replica_informed)) {
+      (informed_count > 0 && informed_count + 1 >= std::ssize(replicas))) {
     return {};
   }
   ReplicaNames witnesses = state.witnesses.former;

@@ -58,9 +58,9 @@ bool is_cut_off_from_witnesses(const NetworkGraph& graph, const StatusView& stat
   const auto distances = compute_distances(graph, {&*owner, 1}, Weight::kMetric, is_usable);
   std::set<std::string> unread_routers;
   for (RouterIndex router = 0; router < graph.get_router_count(); ++router) {
-    if (const std::string& name = graph.get_router_name(router);
-        distances[router] == kUnreachable &&
-        std::ranges::count(status.replicas, name, &ReplicaView::name) == 0) {
+    const std::string& name = graph.get_router_name(router);
+    const auto replica = std::ranges::find(status.replicas, name, &ReplicaView::name);
+    if (distances[router] == kUnreachable && (replica == status.replicas.end() || !replica->is_connected)) {
       unread_routers.insert(name);
     }
   }

@@ -15,8 +15,8 @@ struct AuditOptions {
   bool requires_exact_databases = true;  // false: bandwidth records may be in flight.
 };
 
-// Whether the router waits for witnesses, and `is_usable` leads neither to one of them nor to all but one of
-// the routers that are not its replicas.
+// Whether the router waits for witnesses to which `is_usable` does not lead, and at least two routers are
+// neither reachable nor connected as its replicas.
 bool is_cut_off_from_witnesses(const NetworkGraph& graph, const StatusView& status,
                                DirectionFilter is_usable);
 

@@ -197,6 +197,16 @@ TEST_F(FormerReplicas, ChangeThatTheyLearnOfNeedsNoWitness) {
   start_routers({"h"});
 }
 
+TEST_F(FormerReplicas, ReturnOfTheOmittedReplicaEndsTheWaitForWitnesses) {
+  start_mesh({"b", "c", "d"});
+  kill_routers({"b", "c", "h"});
+  set_replicas({"e", "c", "d"});
+  expect_wait_for_witness();
+  start_routers({"c"});
+  expect_write_to_succeed();
+  start_routers({"b", "h"});
+}
+
 TEST_F(FormerReplicas, RecoveryEndsTheWaitForWitnesses) {
   replace_two_replicas_beside_dead_witness();
   EXPECT_EQ(get_outcome(run_command("a", RecoverRequestLog{})), "ok");
