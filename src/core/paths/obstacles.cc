@@ -34,6 +34,17 @@ void add_detour_obstacles(const Graph& graph, const EdgeFilter& filter, const Pa
   }
 }
 
+// An edge cannot matter if no path of `max_hops` reaches it, even with all links up. A fault near its owner
+// would otherwise keep a refusal from being confirmed.
+void remove_distant_obstacles(const Graph& graph, const PathQuery& query, std::int64_t max_hops,
+                              std::vector<EdgeIndex>& obstacles) {
+  const auto hop_counts = compute_best_values(graph, query.source, 0, [&](std::int64_t hop_count, EdgeIndex) {
+    return hop_count + 1 < max_hops ? hop_count + 1 : kNotReached;
+  });
+  std::erase_if(obstacles,
+                [&](EdgeIndex edge) { return hop_counts[graph.get_edge(edge).from] == kNotReached; });
+}
+
 // In ascending order. `extend` is that of compute_best_values, and gets only usable edges.
 template <typename Extend>
 std::vector<NodeIndex> list_reached_nodes(const Graph& graph, NodeIndex start, const Extend& extend) {
@@ -76,6 +87,9 @@ std::vector<EdgeIndex> list_obstacles(const BandwidthView& view, const PathQuery
   if (!has_cut || !query.diverse_links.empty()) {
     add_detour_obstacles(graph, filter, query, obstacles);
   }
+  if (const auto max_hops = get_constraints(query).max_hops; max_hops && query.diverse_links.empty()) {
+    remove_distant_obstacles(graph, query, *max_hops, obstacles);
+  }
   return obstacles;
 }
 
@@ -93,23 +107,27 @@ std::vector<EdgeIndex> list_side_edges(const BandwidthView& view, const PathQuer
   };
   const auto get_zero = [](const Edge& /*edge*/) { return 0; };
   std::vector<std::vector<NodeIndex>> sides{list_side(true, 0, get_zero)};
-  // Under a bound, the path's part before its first new link, or that after its last one, takes at most half
-  // of the bound.
-  const auto add_bounded_side = [&](std::int64_t bound, const auto& get_length) {
-    std::ranges::set_union(list_side(true, bound / 2, get_length), list_side(false, bound / 2, get_length),
-                           std::back_inserter(sides.emplace_back()));
-  };
   // No query gets to a destination that is cut off.
-  if (std::ranges::binary_search(
-          list_reached_nodes(graph, query.source, [](std::int64_t, EdgeIndex) { return 0; }),
-          query.destination)) {
+  const bool is_connected = std::ranges::binary_search(
+      list_reached_nodes(graph, query.source, [](std::int64_t, EdgeIndex) { return 0; }), query.destination);
+  if (is_connected) {
     sides.push_back(list_side(false, 0, get_zero));
-    if (const auto max_hops = get_constraints(query).max_hops) {
-      add_bounded_side(*max_hops - 1, [](const Edge& /*edge*/) { return 1; });
+  }
+  // Under a bound, the path's part before its first new link, or that after its last one, takes at most half
+  // of the bound. The former takes at most all of it.
+  const auto add_bounded_side = [&](std::int64_t bound, const auto& get_length) {
+    if (is_connected) {
+      std::ranges::set_union(list_side(true, bound / 2, get_length), list_side(false, bound / 2, get_length),
+                             std::back_inserter(sides.emplace_back()));
+    } else {
+      sides.push_back(list_side(true, bound, get_length));
     }
-    if (const auto max_delay = get_constraints(query).max_delay) {
-      add_bounded_side(max_delay->count(), [](const Edge& edge) { return edge.delay_us; });
-    }
+  };
+  if (const auto max_hops = get_constraints(query).max_hops) {
+    add_bounded_side(*max_hops - 1, [](const Edge& /*edge*/) { return 1; });
+  }
+  if (const auto max_delay = get_constraints(query).max_delay) {
+    add_bounded_side(max_delay->count(), [](const Edge& edge) { return edge.delay_us; });
   }
   const std::vector<NodeIndex>& side = *std::ranges::min_element(sides, {}, &std::vector<NodeIndex>::size);
   std::vector<EdgeIndex> side_edges;

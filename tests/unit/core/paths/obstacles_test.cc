@@ -58,6 +58,24 @@ TEST_F(SideEdgesTest, OmitADestinationThatNoQueryReaches) {
   EXPECT_THAT(list_side_routers(), ElementsAre(0, 1, 2));
 }
 
+TEST_F(SideEdgesTest, OfADestinationThatIsCutOffAreThoseWithinTheBound) {
+  network.links[198].is_up = false;
+  network.update_graph();
+  constraints.max_hops = 3;
+
+  EXPECT_THAT(list_side_routers(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(SideEdgesTest, ObstacleBeyondMaxHopsIsOmitted) {
+  const PathQuery query{.source = 0, .destination = 199, .bandwidth_mbps = 10, .constraints = &constraints};
+  network.set_free(2, 0);
+  constraints.max_hops = 3;
+  EXPECT_THAT(list_obstacles(network.view, query), testing::SizeIs(1));
+
+  constraints.max_hops = 2;
+  EXPECT_THAT(list_obstacles(network.view, query), testing::IsEmpty());
+}
+
 TEST_F(SideEdgesTest, CoverAllOfALargeSide) {
   network.set_free(110, 0);
 
