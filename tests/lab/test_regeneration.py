@@ -125,6 +125,19 @@ def test_removal_of_two_hosts_while_no_router_answers_keeps_the_copies_apart(net
                 assert len(domains) == 4, (removed_count, name, domain)
 
 
+@pytest.mark.parametrize("removed_host", [0, 1, 4])
+def test_offline_removal_from_hosts_of_unequal_weights_keeps_the_copies_apart(network, removed_host):
+    path = network.root / "hosts.csv"
+    rows = [f"h{index},127.0.0.{index + 1},{weight}\n" for index, weight in enumerate([4, 1, 1, 1, 1])]
+    for kept_rows in (rows, rows[:removed_host] + rows[removed_host + 1:]):
+        path.write_text("host,address,weight\n" + "".join(kept_rows))
+        run_pomona("config", "generate", network.write_topology(make_sites(10, 4)), "--hosts", path,
+                   "--output", network.directory, "--base-port", network.base_port)
+    routers = json.loads((network.directory / "plan.json").read_text())["routers"]
+    for name, placement in routers.items():
+        assert len({routers[holder]["host"] for holder in [name, *placement["replicas"]]}) == 4, name
+
+
 def test_copies_are_spread_again_after_two_hosts_are_removed(network):
     topology = make_sites(6, 2)
 

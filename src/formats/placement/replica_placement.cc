@@ -158,10 +158,12 @@ class HostChooser {
     return false;
   }
 
-  // A move unbalances the hosts, so it must gain more than the separation of an owner from a replica does.
+  // A move unbalances the hosts, so it must gain more than the separation of an owner from a replica does,
+  // or separate all copies of the router's logs.
   bool try_move(std::size_t router, std::size_t host) {
     const std::size_t previous_host = hosts_[router];
-    if (move_router(router, host) > kReplicaPairCost / 2) {
+    if (const int gain = move_router(router, host);
+        gain > kReplicaPairCost / 2 || (gain > 0 && compute_cost(router) == 0)) {
       return true;
     }
     hosts_[router] = previous_host;
@@ -190,6 +192,35 @@ class HostChooser {
   const ReplicaSets& replicas_;
   std::vector<std::vector<std::size_t>> stored_logs_;  // By router: the owners.
 };
+
+// Gives each of `ungrouped` the set of a group's member on its host. Its log then has the hosts of that
+// group.
+ReplicaSets attach_to_groups(std::span<const FailureDomains> routers, const std::set<std::size_t>& ungrouped,
+                             ReplicaSets replicas) {
+  std::vector<int> copy_counts(routers.size());  // Of the logs of `ungrouped`.
+  for (const std::size_t owner : ungrouped) {
+    int least_count = std::numeric_limits<int>::max();
+    for (std::size_t member = 0; member < routers.size(); ++member) {
+      if (routers[member].host != routers[owner].host || ungrouped.contains(member)) {
+        continue;
+      }
+      int count = 0;
+      bool shares_site = false;
+      for (const std::size_t replica : replicas[member]) {
+        count += copy_counts[replica];
+        shares_site |= routers[replica].site == routers[owner].site;
+      }
+      if (!shares_site && count < least_count) {
+        least_count = count;
+        replicas[owner] = replicas[member];
+      }
+    }
+    for (const std::size_t replica : replicas[owner]) {
+      ++copy_counts[replica];
+    }
+  }
+  return replicas;
+}
 
 }  // namespace
 
@@ -233,7 +264,7 @@ ReplicaSets group_replicas(std::span<const FailureDomains> routers) {
     std::vector<std::size_t> group;
     for (std::vector candidates(ungrouped.begin(), ungrouped.end()); group.size() <= kReplicaCount;) {
       if (candidates.empty()) {
-        return replicas;
+        return attach_to_groups(routers, ungrouped, std::move(replicas));
       }
       const FailureDomains& chosen =
           routers[group.emplace_back(std::ranges::max(candidates, {}, compute_rank))];

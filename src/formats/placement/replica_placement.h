@@ -42,12 +42,12 @@ ReplicaSets place_replicas(std::span<const FailureDomains> routers,
 
 // Returns the sets of disjoint groups of four routers that share no site and no host, and are each other's
 // replicas. A member that loses its host then fits on any host without its group, with no replica replaced.
-// The set of a router that is in no group is empty.
+// A router that is in no group gets the set of a member on its host, or an empty one if none suits its site.
 ReplicaSets group_replicas(std::span<const FailureDomains> routers);
 
 // Returns `hosts`, the host of each router, with those of `movable_routers` chosen so that the copies of the
 // logs with the sets `replicas` share fewer. A host's number of routers changes only if that keeps three
-// copies or two replicas from sharing one.
+// copies or two replicas from sharing one, or separates all copies of a router's logs.
 std::vector<std::size_t> spread_movable_routers(std::vector<std::size_t> hosts, std::size_t host_count,
                                                 const ReplicaSets& replicas,
                                                 std::span<const std::size_t> movable_routers);
