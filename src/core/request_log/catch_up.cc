@@ -51,8 +51,8 @@ bool CatchUp::is_epoch_outdated() const {
   const LogHeader& header = own_copy_.get_header();
   return own_copy_.get_withdrawal_epoch() == epoch_ || header.network_id != get_network_id() ||
          (is_change_unconfirmed() && list_uninformed_witnesses().empty()) ||
-         // A removed neighbor must not stay a witness, since a change would wait for it.
-         (has_new_neighbors_ && header.witnesses.current != witnesses_.choose_witnesses());
+         // A change would wait for a removed witness, and a start needs enough of them.
+         (has_new_neighbors_ && header.witnesses.current != witnesses_.choose_witnesses(header));
 }
 
 void CatchUp::reconfigure(const RouterSettings& settings) {

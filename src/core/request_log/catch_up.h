@@ -28,6 +28,7 @@ class CatchUp {
   // Call this when the active replica set has changed. Requires !is_writing_own_copy().
   void restart_rounds();
   void reconfigure(const RouterSettings& settings);
+  void handle_new_replica_neighbors() { has_new_neighbors_ = true; }
   // If is_ready(), it only ends the wait for witnesses.
   void begin_recovery();
   [[nodiscard]] OwnerWitnesses& get_witnesses() { return witnesses_; }
@@ -174,7 +175,7 @@ class CatchUp {
   RecoveryPoint recovery_point_;  // Set from a recovery until a majority has promised an epoch.
   TopologyKnowledge topology_knowledge_;
   UnreadRouters unread_routers_;
-  bool has_new_neighbors_ = false;  // Since the witnesses were chosen.
+  bool has_new_neighbors_ = false;  // The own ones or a replica's, since the witnesses were chosen.
   bool has_repaired_own_copy_ = false;
   bool was_disk_outdated_ = false;
   std::uint64_t promised_epoch_at_start_ = own_copy_.get_stored_header().promised_epoch;

@@ -130,7 +130,12 @@ Decoded<void> LogOwner::handle_frame(const std::string& replica, std::string_vie
   if (session == nullptr) {
     return {};  // This slice has removed the replica.
   }
-  return session->handle_frame(bytes, own_copy_.get_content()).map([&] { advance_commit_index(); });
+  return session->handle_frame(bytes, own_copy_.get_content()).map([&] {
+    if (session->take_neighbor_change()) {
+      catch_up_.handle_new_replica_neighbors();
+    }
+    advance_commit_index();
+  });
 }
 
 void LogOwner::handle_storage_synced(std::uint64_t sequence) {

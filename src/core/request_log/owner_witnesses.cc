@@ -39,8 +39,9 @@ void OwnerWitnesses::handle_witnessed_set(const std::string& router, const wire:
   }
 }
 
-// The own neighbors come first, then those of adjacent replicas, then those of the other replicas.
-ReplicaNames OwnerWitnesses::choose_witnesses() const {
+// The own neighbors come first, then the present witnesses that a replica still has a link to, then the
+// neighbors of adjacent replicas and of the others. A replica that lists none may have a link to any witness.
+ReplicaNames OwnerWitnesses::choose_witnesses(const LogHeader& previous) const {
   const ReplicaNames& replicas = membership_.get_active_replicas();
   ReplicaNames witnesses;
   const auto add_candidates = [&](const auto& candidates, std::size_t max_count) {
@@ -52,6 +53,17 @@ ReplicaNames OwnerWitnesses::choose_witnesses() const {
     }
   };
   add_candidates(neighbors_, kMaxWitnessCount);
+  ReplicaNames unlisted_witnesses = previous.witnesses.current;
+  bool has_all_lists = true;
+  for (const ReplicaSession& session : membership_.get_active_sessions()) {
+    if (const ReplicaStatus* status = session.find_status();
+        status != nullptr && !status->neighbors.empty()) {
+      unlisted_witnesses = subtract_names(std::move(unlisted_witnesses), status->neighbors);
+    } else {
+      has_all_lists = false;
+    }
+  }
+  add_candidates(subtract_names(previous.witnesses.current, unlisted_witnesses), kMinWitnessCount);
   for (const bool is_adjacent : {true, false}) {
     for (const ReplicaSession& session : membership_.get_active_sessions()) {
       if (session.has_answered() && neighbors_.contains(session.get_name()) == is_adjacent) {
@@ -59,13 +71,16 @@ ReplicaNames OwnerWitnesses::choose_witnesses() const {
       }
     }
   }
+  if (!has_all_lists) {
+    add_candidates(unlisted_witnesses, kMinWitnessCount);
+  }
   std::ranges::sort(witnesses);
   return witnesses;
 }
 
 void OwnerWitnesses::begin_epoch(const LogHeader& previous) {
   lists_ = list_uninformed_witnesses(previous).empty() ? WitnessLists() : previous.witnesses;
-  lists_.current = choose_witnesses();
+  lists_.current = choose_witnesses(previous);
   merge_names(sent_witnesses_, previous.witnesses.current);
   if (const ReplicaNames& replicas = membership_.get_active_replicas();
       previous.replicas != replicas && !sent_witnesses_.empty() &&

@@ -24,7 +24,7 @@ class OwnerWitnesses {
   void handle_epoch_stored() { sent_witnesses_ = lists_.current; }
 
   [[nodiscard]] const WitnessLists& get_lists() const { return lists_; }
-  [[nodiscard]] ReplicaNames choose_witnesses() const;
+  [[nodiscard]] ReplicaNames choose_witnesses(const LogHeader& previous) const;
   // Returns the routers for which the change in `state` waits. It is empty once the change is confirmed.
   [[nodiscard]] ReplicaNames list_uninformed_witnesses(const LogHeader& state) const;
   [[nodiscard]] bool has_read_witness(const LogHeader& state) const;

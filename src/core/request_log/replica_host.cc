@@ -40,9 +40,12 @@ ReplicaHost::ReplicaHost(Context& context, const RouterSettings& settings, const
 
 void ReplicaHost::reconfigure(const RouterSettings& settings) {
   network_id_ = settings.network_id;
-  neighbors_.clear();
+  const std::set<std::string> old_neighbors = std::exchange(neighbors_, {});
   for (const LinkSettings& link : settings.links) {
     neighbors_.insert(link.neighbor);
+  }
+  for (auto& [owner, connection] : connections_) {
+    connection.has_old_neighbors |= neighbors_ != old_neighbors;
   }
 }
 
@@ -267,7 +270,7 @@ void ReplicaHost::defer_response(const Request& request, const wire::OwnerFrame&
   if (request.connection.refusal) {
     *deferred.frame.mutable_refusal() = *request.connection.refusal;
   } else if (frame.has_hello() || frame.has_promise_epoch() || frame.has_fetch() ||
-             frame.state().has_header()) {
+             frame.state().has_header() || request.connection.has_old_neighbors) {
     wire::ReplicaStatus& status = *deferred.frame.mutable_status();
     status.set_protocol_version(request.connection.protocol_version);
     *status.mutable_header() = encode_header(header);
@@ -277,7 +280,7 @@ void ReplicaHost::defer_response(const Request& request, const wire::OwnerFrame&
                                            : wire::ReplicaStatus::STORAGE_WORKING);
     status.set_has_only_links_to_owner(neighbors_.size() == 1 && neighbors_.contains(request.owner));
     status.set_hosts_outages(true);
-    if (frame.has_hello()) {
+    if (std::exchange(request.connection.has_old_neighbors, false) || frame.has_hello()) {
       status.mutable_neighbors()->Assign(neighbors_.begin(), neighbors_.end());
     }
     if (const auto& write_time = request.hosted.write_time) {

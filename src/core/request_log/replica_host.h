@@ -60,6 +60,7 @@ class ReplicaHost {
     std::uint32_t protocol_version = 0;  // 0 until a hello is accepted.
     std::optional<wire::LogRefusal> refusal;
     bool accepts_progress = false;
+    bool has_old_neighbors = false;  // The next response lists the present ones.
     bool has_state = false;
     StateReceiver receiver;
     std::optional<StateSender> sender;

@@ -86,9 +86,11 @@ Decoded<void> ReplicaSession::handle_status(const wire::ReplicaStatus& message, 
   return decode_header(message.header(), version).map([&](LogHeader header) {
     connection_->protocol_version = version;
     connection_->refusal.clear();
-    ReplicaNames neighbors = connection_->status
-                                 ? std::move(connection_->status->neighbors)
-                                 : ReplicaNames(message.neighbors().begin(), message.neighbors().end());
+    has_new_neighbors_ |= !message.neighbors().empty();
+    ReplicaNames neighbors(message.neighbors().begin(), message.neighbors().end());
+    if (neighbors.empty() && connection_->status) {
+      neighbors = std::move(connection_->status->neighbors);
+    }
     connection_->status = {
         .header = std::move(header),
         .is_caught_up = message.synchronization() == wire::ReplicaStatus::SYNCHRONIZATION_CAUGHT_UP,

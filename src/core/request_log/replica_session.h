@@ -32,7 +32,7 @@ struct ReplicaStatus {
   bool is_caught_up = false;  // Under `header.replicas`.
   bool is_storage_failing = false;
   bool has_only_links_to_owner = false;
-  ReplicaNames neighbors;  // From the answer to the hello.
+  ReplicaNames neighbors;  // As last listed on this connection.
   // The replica acknowledged its last state or append at this time or later. TimePoint::min() if it is
   // unknown.
   TimePoint earliest_write_time = TimePoint::min();
@@ -69,6 +69,8 @@ class ReplicaSession {
   void cancel_transfers();
   void reset_fetched_chunk_count() { fetched_chunk_count_ = 0; }
   std::optional<ReceivedState> take_fetched_state();
+  // Returns whether the replica has listed its neighbors since the last call.
+  bool take_neighbor_change() { return std::exchange(has_new_neighbors_, false); }
 
   [[nodiscard]] const std::string& get_name() const { return id_.replica; }
   [[nodiscard]] bool is_connected() const { return connection_.has_value(); }
@@ -145,6 +147,7 @@ class ReplicaSession {
   Duration response_timeout_ = kInitialResponseTimeout;
   std::optional<Connection> connection_;
   std::size_t fetched_chunk_count_ = 0;
+  bool has_new_neighbors_ = false;
   // For the alarms only.
   LogPosition acknowledged_position_;
   std::string reported_failure_;

@@ -238,6 +238,51 @@ TEST_F(FormerReplicas, RemovedNeighborIsNoWitness) {
   ASSERT_EQ(get_outcome(run_command("a", Reconfigure{linked_settings})), "ok");
 }
 
+// All neighbors of a are its replicas. Only those of d can be witnesses.
+class DistantWitnesses : public FormerReplicas {
+ protected:
+  void SetUp() override {
+    start_network({{"ab"}, {"ac"}, {"ad"}, {"bc"}, {"cd"}, {"de"}, {"df"}, {"ef"}});
+    ASSERT_THAT(get_simulator().get_settings("a").replicas, testing::UnorderedElementsAre("b", "c", "d"));
+  }
+
+  // Removes the links of d to e and f. Returns its previous settings.
+  RouterSettings start_without_witnesses() {
+    const RouterSettings whole_settings = get_simulator().get_settings("d");
+    RouterSettings settings = whole_settings;
+    std::erase_if(settings.links, [](const LinkSettings& link) { return link.neighbor > "d"; });
+    EXPECT_EQ(get_outcome(run_command("d", Reconfigure{settings})), "ok");
+    run_for(12s);
+    restart_router("a");
+    run_for(2s);
+    return whole_settings;
+  }
+
+  void expect_start_to_need_witness() {
+    kill_routers({"e", "f"});
+    restart_router("a");
+    run_for(5s);
+    EXPECT_THAT(get_status("a").not_ready_reason, HasSubstr("one of the witnesses e, f,"));
+    start_routers({"e", "f"});
+  }
+};
+
+TEST_F(DistantWitnesses, AreAddedOnceAReplicaListsThem) {
+  const RouterSettings whole_settings = start_without_witnesses();
+  ASSERT_EQ(get_outcome(run_command("d", Reconfigure{whole_settings})), "ok");
+  run_for(12s);
+  expect_start_to_need_witness();
+}
+
+TEST_F(DistantWitnesses, OutlastAStartWithoutTheirReplica) {
+  get_network().partition_management_network({"d"});
+  restart_router("a");
+  run_for(5s);
+  ASSERT_TRUE(get_status("a").is_ready);
+  expect_start_to_need_witness();
+  get_network().partition_management_network({});
+}
+
 TEST_F(FormerReplicas, IntactDiskNeedsNoUnrelatedRouter) {
   start_mesh({"b", "c", "d"});
   kill_routers({"d", "e", "f", "g"});
