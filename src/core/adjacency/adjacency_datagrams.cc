@@ -9,6 +9,8 @@ constexpr int kAgesPerDatagram = 256;
 constexpr int kMaxDatagramsPerList = 16;
 // A list of ages is small if this many fit the send window.
 constexpr std::ptrdiff_t kMinWindowPerCopiedList = 8;
+// For this many datagrams of a connection, a small list also takes both ways.
+constexpr std::uint64_t kInitialDatagramCount = 24;
 // The answer to a request for ages must arrive before evidence that has reached its limit expires.
 constexpr Duration kMaxRequestRoundTrip = (kMaxEvidenceAge - kTargetEvidenceAge) / 2;
 
@@ -129,12 +131,17 @@ Adjacency::AgeCarrier Adjacency::choose_age_carrier(const wire::Frame& frame, Ti
   if (suspects_loss(now)) {
     return AgeCarrier::kBoth;
   }
+  const SendWindow& window = connection_->pacer.get_window();
+  const std::ptrdiff_t age_bytes = measure_age_bytes(frame);
+  const bool is_small = kMinWindowPerCopiedList * age_bytes <= window.get_size_bytes();
+  // A new connection knows nothing yet of the link's rate or loss, and a restart has aged the evidence.
+  if (is_small && path.get_sent_number() < kInitialDatagramCount) {
+    return AgeCarrier::kBoth;
+  }
   if (!is_long() || path.get_received_number() == 0 || path.is_blocked()) {
     return AgeCarrier::kStream;
   }
-  const SendWindow& window = connection_->pacer.get_window();
-  const std::ptrdiff_t age_bytes = measure_age_bytes(frame);
-  if (kMinWindowPerCopiedList * age_bytes <= window.get_size_bytes()) {
+  if (is_small) {
     return AgeCarrier::kBoth;
   }
   // A list that fills the window needs the stream's congestion control.
