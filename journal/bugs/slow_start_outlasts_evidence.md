@@ -15,4 +15,15 @@ Status: open; faster growth cost an adjacency on a shared bottleneck
 
   A lost adjacency is worse than a late repair, and neither faster growth ends the symptom.
 - **Since then:** After the liveness thread and other changes, 200 tunnels passed 5 of 5 runs, and 1,000 at 10 Mbit/s 3 of 3. 1,000 tunnels at 2 Mbit/s still have the symptom.
+- **Tried for that case,** in the simulator. Without any limit on its growth, the window still follows the link's rate, and the repairs take 1.4 s while the evidence lasts 1.1 s. So no rule for slow start ends the symptom:
+
+  | Change | Unconfirmed of 1,000 | The last repair, s |
+  | --- | --- | --- |
+  | None | 745 | 1.9 |
+  | An idle window as if only the slow links could share a bottleneck: 6 instead of 30 | 447, and 0 instead of 383 at 10 Mbit/s | 1.5 |
+  | No slow start | 361 | 1.4 |
+  | The [younger evidence](repaired_tunnel_has_down_event_after_silent_cut.md) of the liveness thread, in the loops too | 744 | 2.2 |
+  | That, and the window of 6 links | 353 | 1.7 |
+
+  The second would need a link's measured rate in the topology record, and a new record at each change of it. What could end the symptom is to send the ages of the repaired LSPs' remaining paths ahead of their Splices, in 4 bytes each.
 - **Test:** `tests/known_issues/scripts/slow_start_outlasts_evidence.py`, expected to fail.
