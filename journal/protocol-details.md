@@ -177,7 +177,7 @@ an acknowledgment at once.
 | Decrease | To half of the queued bytes, if they took twice the target delay. A window of up to 2,560 bytes stays if its own direction met the target. So does that of a link of 32 Mbit/s or more whose peer is overloaded or busy, up to four target delays. Down to 256 bytes |
 | Longer path | If all round trips of 2 s exceed the least one by twice the target delay, the shortest of them replaces it. A third of the target delay suffices for a window at a quarter of its largest size |
 | Slow start | A link below 32 Mbit/s may share its bottleneck with others. Its window at most doubles in a round trip, and closes to twice its recent use, down to what the link delivers in 2 ms, or to 2/n of its measured size in a network of n links if that is more. The 2 ms shrink where those of all links, up to 200, would exceed two thirds of the lease's slack. A router that runs late keeps its windows |
-| Probes | While the window is under 72 KiB, a frame is padded to fill it. A fast link gets there three round trips after it comes up, and stays there while idle. Probing stops at the first queue, and starts again at a random time within 30 s. Connections that start within a minute after an adjacency ended behind a probe send none |
+| Probes | While the window is under 72 KiB, frames of 3,500 bytes are padded to fill it. A fast link gets there three round trips after it comes up, and stays there while idle. Probing stops at the first queue, and starts again at a random time within 30 s. Connections that start within a minute after an adjacency ended behind a probe send none |
 | Shares | Evidence goes first, and signaling may use the whole window. Records and plans stop at 64 KiB in flight, not counting evidence, and records leave half of a frame to waiting signaling |
 | Least shares | Once the link has delivered a window of other payload, records get half a window beyond the limits, and signaling and plans a quarter each |
 | Keepalives | While the window is full, at most one leaves in each `keepalive_interval` |

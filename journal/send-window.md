@@ -34,4 +34,24 @@ Exploration later found two cases in which keepalives escaped these rules:
 | 8000472 | Overdue evidence caused a tick every 3 ms, and every tick sent a keepalive whatever the window. On 64 kbit/s they queued until the lease expired | A full window admits one keepalive for each interval |
 | 8000799 | A socket that was briefly unwritable got keepalives without ages, twice in a row on a path of 13 hops. A working tunnel was reported `unconfirmed` | Only the window bounds the ages |
 
-Not covered: a token bucket passes the probes, so a probe or a burst that empties it can cost an adjacency.
+## Outlasting a wrong window
+
+A token bucket, a fall of the rate and a late reader all make the window too large, and [slower growth](bugs/token_bucket_costs_an_adjacency.md) only moved the failure. But the link delivers during the whole burst, so the lease need not end.
+Two things ended it: one frame of 20 KB is 2.5 s of silence at 64 kbit/s, and the lease credited a round trip only up to one hold time.
+
+The table counts the runs with a lost adjacency, of 240: 64 to 4,000 kbit/s, buckets of 125 to 1,000 ms of the rate, and 1 to 100 ms. Each link is idle for 80 s, and then gets batches from both ends.
+
+| Change | Idle | Batches |
+| --- | --- | --- |
+| None | 58 | 17 |
+| Probes in frames of 4,000 bytes | 20 | 20 |
+| A credit of 3.5 s | 58 | 5 |
+| Both, with 2,500 bytes | 0 | 6 |
+| That, and payload in such frames too | 0 | 3 |
+| **Frames of 3,500 bytes, and a credit for the link's own bytes** | 0 | 7 |
+
+Small frames of payload would multiply the frames of an overloaded router, which cannot tell that its links are fast. A fixed credit would keep a link up behind another sender's queue of 3 s, while its tunnels should leave it.
+So `BurstMeter` credits only the bytes that this connection has carried since its last punctual message, and only for 5.4 s.
+
+- **Cost:** The start of 600 routers on 8 cores sent 560,000 frames instead of 460,000, and took 79 to 83 s of CPU time instead of 67 to 73, at `-O1` beside other work.
+- **A wrong first version** sent frames until the window was full. The two ends' probes acknowledged each other's frames, so neither ever filled it. A probe's size is now fixed at its start.

@@ -1,5 +1,5 @@
 # token_bucket_costs_an_adjacency
-Status: open; slower growth and suspended probes made it rarer, and three further attempts caused other failures
+Status: open for a burst of payload behind a bucket that holds 0.5 s of the rate or more. Fixed for idle links
 - **Found by:** a developer (a model), in the simulator.
 - **Symptom:** A link of 64 kbit/s behind a token bucket of 4,096 bytes loses its adjacency once or twice after it connects. One of 256 kbit/s and 100 ms, with 8,000 bytes, loses it under batches of 800 tunnels from both ends in 2 of 8 seeds.
 - **Cause:** The bucket passes frames at any speed until it is empty, so the window grows beyond what the rate delivers within a lease.
@@ -13,4 +13,6 @@ Status: open; slower growth and suspended probes made it rarer, and three furthe
   | For the first 8 KB, below a round trip of 6 ms | No loss with buckets of up to 6,000 bytes | The same, with 32,000 bytes |
 
   Without these, buckets of up to 125 ms of their rate lost an adjacency in 1 of 144 runs. A configured rate for each link would solve it.
-- **Test:** `LongSlowLinks.IdleLinkBehindATokenBucketStopsFlapping` in tests/scenarios/overload/link_shares_test.cc accepts these two losses. `tests/known_issues/scripts/token_bucket_costs_an_adjacency.py` shows the open bug.
+- **Fix:** The [lease outlasts the burst](../send-window.md#outlasting-a-wrong-window) instead. Both cases of the symptom pass.
+- **What remains:** One frame of payload that takes over 0.6 s, or a window that takes over 3.5 s.
+- **Test:** `LongSlowLinks.IdleLinkBehindATokenBucketKeepsItsAdjacency` fails without the fix. `tests/known_issues/scripts/token_bucket_costs_an_adjacency.py` shows the open case.

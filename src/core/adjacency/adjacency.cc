@@ -113,6 +113,9 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
       !result) {
     return result;
   }
+  if (connection.burst.is_late()) {
+    connection.burst.record_received_bytes(frame.ByteSizeLong());
+  }
   connection.received_signaling_count += has_signaling_part(frame) ? 1 : 0;
   if (auto result = connection.pacer.handle_frame(frame); !result) {
     return result;
@@ -164,9 +167,10 @@ TimePoint Adjacency::get_expiry() const {
 
 TimePoint Adjacency::get_loop_expiry() const {
   // An end that has the peer's hello says that it is ready. The peer may resume on that, however late it
-  // arrives, and would take a close for a failure.
+  // arrives, and would take a close for a failure. Its answer gets a whole lease, since a new queue may have
+  // delayed the hello.
   if (retained_ && connection_ && connection_->peer_nonce) {
-    return retained_->deadline;
+    return std::max(retained_->deadline, connection_->expiry);
   }
   return std::min(connection_ ? connection_->expiry : kNever, retained_ ? retained_->deadline : kNever);
 }

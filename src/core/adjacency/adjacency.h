@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "core/adjacency/burst_meter.h"
 #include "core/adjacency/datagram_path.h"
 #include "core/adjacency/delay_monitor.h"
 #include "core/adjacency/flap_damper.h"
@@ -169,6 +170,7 @@ class Adjacency {
   struct Connection {
     Lease lease;
     FramePacer pacer;
+    BurstMeter burst;
     RestartHandshake restart;
     DatagramPath datagrams;
     LabelAssignments assignments;

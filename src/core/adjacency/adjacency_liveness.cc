@@ -46,7 +46,10 @@ tl::expected<void, std::string> Adjacency::handle_lease(const wire::Lease& messa
   const Timers timers = get_lease_timers(get_negotiated_timers());
   const TimePoint old_expiry = connection.lease.get_expiry();
   const bool is_newest = connection.lease.is_newest(message);
-  if (auto result = connection.lease.handle_message(message, arrival_time, timers); !result) {
+  const SendWindow& window = connection.pacer.get_window();
+  if (auto result = connection.lease.handle_message(message, arrival_time, timers,
+                                                    connection.burst.get_burst_time(window, now));
+      !result) {
     return result;
   }
   record_renewal(old_expiry, now);
@@ -60,10 +63,13 @@ tl::expected<void, std::string> Adjacency::handle_lease(const wire::Lease& messa
   }
   if (is_newest && message.echo_timestamp_us() != 0) {
     check_delivery(message, now, timers);
+    connection.burst.record_message(
+        connection.lease.get_last_round_trip() - timers.hold_time / 4 > window.get_base_round_trip(), window,
+        now);
     delay_monitor_.record_sample({.sent_at = connection.lease.get_echoed_time(message),
                                   .round_trip = connection.lease.get_last_round_trip(),
                                   .has_waited = message.is_backlogged() || is_backlogged(),
-                                  .may_be_slow = !connection.pacer.get_window().has_proven_high_rate()},
+                                  .may_be_slow = !window.has_proven_high_rate()},
                                  now);
   }
   connection.assignments.handle_acknowledgment(message.received_frame_count());

@@ -21,7 +21,7 @@ Lease::Lease(TimePoint connected_at, const Timers& timers)
       last_sent_at_(epoch_) {}
 
 tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message, TimePoint received_at,
-                                                      const Timers& timers) {
+                                                      const Timers& timers, Duration burst_time) {
   if (message.timestamp_us() == 0) {
     return tl::unexpected<std::string>("the frame has no timestamp_us");
   }
@@ -51,9 +51,9 @@ tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message
       const Duration delivery_time = measure_round_trip(echoed_at, echo_delay_us, received_at);
       const Duration credit =
           std::clamp(received_at - echoed_at - delivery_time, Duration{}, timers.keepalive_interval);
-      delivery_expiry_ =
-          std::max(delivery_expiry_,
-                   echoed_at + credit + std::min(delivery_time, timers.hold_time) + timers.hold_time);
+      delivery_expiry_ = std::max(
+          delivery_expiry_,
+          echoed_at + credit + std::min(delivery_time, timers.hold_time + burst_time) + timers.hold_time);
     }
   }
   extend_term(message, received_at, timers);

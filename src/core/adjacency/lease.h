@@ -38,8 +38,9 @@ class Lease {
   // The first term covers the handshake.
   Lease(TimePoint connected_at, const Timers& timers);
 
+  // See BurstMeter for `burst_time`.
   tl::expected<void, std::string> handle_message(const wire::Lease& message, TimePoint received_at,
-                                                 const Timers& timers);
+                                                 const Timers& timers, Duration burst_time = {});
   // The part of handle_message that can move the expiry. It ignores an invalid echo.
   void extend_term(const wire::Lease& message, TimePoint now, const Timers& timers);
   void extend_term(const ThreadLease& lease) {
@@ -67,7 +68,7 @@ class Lease {
   [[nodiscard]] bool is_echo_urgent(const Timers& timers) const;
   [[nodiscard]] TimePoint get_expiry() const { return expires_at_; }
   // The same without the time that the newest message and its echo have spent on the link, so that a queue
-  // does not end a link that keeps delivering. It is at most one hold time later.
+  // does not end a link that keeps delivering. It is at most one hold time and the burst time later.
   [[nodiscard]] TimePoint get_delivery_expiry() const { return delivery_expiry_; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_sent_at_; }
   // The link has worked in both directions at or after this time.

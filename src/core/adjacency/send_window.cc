@@ -14,8 +14,9 @@ constexpr std::ptrdiff_t kMaxKeepaliveBytes = kFrameOverheadBytes + 64;  // With
 constexpr std::ptrdiff_t kUnqueuedInitialBytes = 1280;
 // A shaper lets a short burst pass at any speed, so a measurement vouches for only this multiple of its size.
 constexpr std::ptrdiff_t kMaxGrowthFactor = 4;
+// A probe leaves in frames of this size, which renew the leases of even the slowest link while they arrive.
+constexpr std::ptrdiff_t kMaxProbeFrameBytes = 3500;
 constexpr std::ptrdiff_t kSlowGrowthDivisor = 8;
-constexpr Duration kMaxByteTime{125};       // At 64 kbit/s, the lowest supported rate.
 constexpr int kNegligibleDelayDivisor = 8;  // Of the target delay.
 // An idle window is what the link delivers in this time, so a bottleneck can take those of 200 links at once.
 constexpr Duration kIdleDeliveryTime = std::chrono::milliseconds(2);
@@ -60,11 +61,20 @@ bool SendWindow::is_busy() const {
 }
 
 TimePoint SendWindow::get_probe_time() const {
-  return size_bytes_ < kBurstBytes && open_request_count_ == 0 ? probes_.get_probe_time() : kNever;
+  return (size_bytes_ < kBurstBytes || remaining_probe_bytes_ > 0) && open_request_count_ == 0
+             ? probes_.get_probe_time()
+             : kNever;
 }
 
 std::ptrdiff_t SendWindow::get_probe_bytes() const {
-  return std::min(size_bytes_ - queued_bytes_, kBurstBytes / (kMaxGrowthFactor - 1));
+  return std::min(get_remaining_probe_bytes(), kMaxProbeFrameBytes);
+}
+
+std::ptrdiff_t SendWindow::get_remaining_probe_bytes() const {
+  // The size is fixed at the start, since the peer's own probe acknowledges each frame.
+  return remaining_probe_bytes_ > 0
+             ? remaining_probe_bytes_
+             : std::min(size_bytes_ - queued_bytes_, kBurstBytes / (kMaxGrowthFactor - 1));
 }
 
 bool SendWindow::has_overdue_probe(TimePoint now, const Timers& timers) const {
@@ -81,7 +91,10 @@ bool SendWindow::needs_ack(std::ptrdiff_t byte_count) const {
 bool SendWindow::record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now,
                               bool is_probe) {
   byte_count += kFrameOverheadBytes;
-  const bool requests_ack = needs_ack(byte_count + std::exchange(expected_datagram_bytes_, 0)) || is_probe;
+  remaining_probe_bytes_ = is_probe ? get_remaining_probe_bytes() - byte_count : 0;
+  const bool requests_ack =
+      is_probe ? remaining_probe_bytes_ <= 0 : needs_ack(byte_count + expected_datagram_bytes_);
+  expected_datagram_bytes_ = 0;
   add_frame({.time = now,
              .byte_count = byte_count,
              .age_bytes = age_bytes,

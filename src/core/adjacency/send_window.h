@@ -19,6 +19,8 @@
 
 namespace pomona {
 
+inline constexpr Duration kMaxByteTime{125};  // At 64 kbit/s, the lowest supported rate.
+
 struct WindowConditions {
   Timers timers;
   std::ptrdiff_t network_link_count = 1;  // At most this many links share a bottleneck.
@@ -135,6 +137,7 @@ class SendWindow {
   };
 
   [[nodiscard]] std::ptrdiff_t get_free_bytes(std::ptrdiff_t limit_bytes) const;
+  [[nodiscard]] std::ptrdiff_t get_remaining_probe_bytes() const;
   void add_frame(SentFrame frame);
   [[nodiscard]] bool needs_ack(std::ptrdiff_t byte_count) const;
   [[nodiscard]] std::size_t count_acknowledged_frames(const Acknowledgment& acknowledgment) const;
@@ -163,6 +166,7 @@ class SendWindow {
   std::ptrdiff_t overtaken_bytes_ = 0;
   std::ptrdiff_t expected_datagram_bytes_ = 0;
   std::ptrdiff_t unrequested_bytes_ = 0;  // In flight, and sent after the last request for an acknowledgment.
+  std::ptrdiff_t remaining_probe_bytes_ = 0;  // Positive between the frames of a probe.
   std::size_t open_request_count_ = 0;
   std::ptrdiff_t idle_size_bytes_ = kInitialBytes;  // What an unused window of a slow link closes to.
   PeakUsage usage_;

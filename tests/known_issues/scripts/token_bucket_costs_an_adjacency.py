@@ -1,7 +1,7 @@
-"""An idle link behind a token bucket loses its adjacency after it connects.
+"""A link behind a large token bucket loses its adjacency under a burst of setups.
 
-Trigger: each direction has 64 kbit/s, a burst allowance of 4,096 bytes, and drops nothing. There is no
-tunnel and no fault.
+Trigger: each direction has 64 kbit/s, a burst allowance of 64 KB, and drops nothing. The link gets the setups
+of 3,000 tunnels.
 Expected: no adjacency loss. CONTROL=1 has the same rate without a burst allowance.
 """
 import time
@@ -10,8 +10,8 @@ from lab_support import Lab, make_link, make_topology
 from map_support import (IS_CONTROL, Shaper, exit_with_verdict, get_counter, get_first_free_port,
                          insert_proxies)
 
-BURST_BYTES = 0 if IS_CONTROL else 4096
-OBSERVATION_TIME_S = 10
+BURST_BYTES = 0 if IS_CONTROL else 65536
+TUNNEL_COUNT = 3000
 
 
 class TokenBucket(Shaper):
@@ -28,9 +28,12 @@ def run_scenario():
         # Inserting the proxy costs one adjacency.
         initial_loss_count = get_counter(lab, "a", "adjacency_losses") + 1
         insert_proxies(lab, {"a_b": options}, get_first_free_port(lab))
-        time.sleep(OBSERVATION_TIME_S)
+        time.sleep(10)
+        tunnels = [{"name": f"t{index}", "tail_end": "b", "bandwidth_mbps": 1}
+                   for index in range(TUNNEL_COUNT)]
+        lab.put_tunnels("a", tunnels, TUNNEL_COUNT)
         loss_count = get_counter(lab, "a", "adjacency_losses") - initial_loss_count
-        print(f"the idle link lost its adjacency {loss_count} times in {OBSERVATION_TIME_S} s, expected 0")
+        print(f"the link lost its adjacency {loss_count} times, expected 0")
         return 1 if loss_count else 0
 
 

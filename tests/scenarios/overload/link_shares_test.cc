@@ -230,13 +230,24 @@ TEST_P(LongSlowLinks, TokenBucketKeepsItsAdjacencyUnderBatchesFromBothEnds) {
   EXPECT_EQ(get_loss_count("b"), 1);
 }
 
-// The probes of each end may cost one adjacency.
-TEST_P(LongSlowLinks, IdleLinkBehindATokenBucketStopsFlapping) {
-  allow_violations("no fault explains the loss of ab");
-  start_line(1, 1ms, {.rate_kbps = 64, .burst_bytes = 4096});
-  run_for(2min);
+TEST_P(LongSlowLinks, IdleLinkBehindATokenBucketKeepsItsAdjacency) {
+  for (const int rate_kbps : {64, 128}) {
+    for (const int burst_bytes : {2048, 4096, 8192}) {
+      start_line(1, 1ms, {.rate_kbps = rate_kbps, .burst_bytes = burst_bytes});
+      run_for(1min);
 
-  EXPECT_LE(get_loss_count("b"), 3);
+      EXPECT_EQ(get_loss_count("b"), 1) << rate_kbps << " kbit/s, " << burst_bytes << " bytes";
+      TearDown();
+    }
+  }
+}
+
+TEST_P(LongSlowLinks, IdleLinkOutlastsTheLossOfSevenEighthsOfItsRate) {
+  start_line(1, 1ms, {.rate_kbps = 1000});
+  get_simulator().set_link_conditions("ab", {.rate_kbps = 125});
+  run_for(1min);
+
+  EXPECT_EQ(get_loss_count("b"), 1);
 }
 
 TEST_P(LongSlowLinks, BatchLeavesOtherTunnelsConfirmed) {
@@ -258,6 +269,18 @@ TEST_P(LongSlowLinks, EvidenceLeavesRoomForSetups) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OtherLinks, LongSlowLinks, testing::Values(0, 60));
+
+TEST_F(LinkShares, LastingQueueOfOtherTrafficEndsTheAdjacency) {
+  start_network({{"ab"}});
+  for (Duration delay = 50ms; delay <= 900ms; delay += 50ms) {
+    get_network().set_link_conditions("ab", {.queueing_delay = delay});
+    run_for(300ms);
+  }
+  run_for(8s);
+
+  EXPECT_FALSE(get_link("ab").is_up);
+  get_network().set_link_conditions("ab", {});
+}
 
 TEST_F(LinkShares, PreemptionOnTheLongestPathIsAnsweredInTime) {
   std::vector<ScenarioLink> links{{"ef"}};

@@ -202,6 +202,16 @@ TEST_F(Restart, OutlastsACloseThatArrivesAfterTheHoldTime) {
   EXPECT_EQ(get_down_count("a/t"), 0);
 }
 
+// The time for the new connection follows from the round trip before the queue.
+TEST_F(Restart, OutlastsAQueueThatBeginsWithIt) {
+  start_network({{"ab"}});
+  hand_over("b", [&] { get_network().set_link_conditions("ab", {.queueing_delay = 275ms}); });
+  run_for(4s);
+
+  EXPECT_EQ(sum_counter("adjacency_losses"), 0);
+  get_network().set_link_conditions("ab", {});
+}
+
 TEST_F(Restart, OfAllRoutersTogetherOnLossyLinksInterruptsNoTunnel) {
   std::vector<ScenarioLink> links = make_line('h', 30ms);
   links.push_back({.name = "ah", .delay = 30ms});
