@@ -126,7 +126,9 @@ TimePoint Signaling::update_stall_start(LspId lsp) {
     return context_.now.monotonic;  // Its PathErr is queued.
   }
   const auto& state = *hop->find_state<upstream::HeadEnd>();
-  if (evidence_.get_evidence_time(hop->in_label) != state.stalled_evidence) {
+  // The same evidence is listed again and again, each time with another rounding error.
+  if (const TimePoint evidence = evidence_.get_evidence_time(hop->in_label);
+      evidence < state.stalled_evidence || evidence > state.stalled_evidence + kAgeRoundingError) {
     restart_stall(lsp);
   }
   return state.stall_start;
