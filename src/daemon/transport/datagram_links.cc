@@ -208,9 +208,13 @@ void DatagramLinks::handle_datagram(std::span<unsigned char> datagram, const Dat
   const std::uint64_t old_sequence = link->opener.get_highest_sequence();
   const auto content = link->opener.open_datagram(datagram);
   const bool is_newest = link->opener.get_highest_sequence() > old_sequence;
-  if (!link->is_dialed && link->address_selector.record_datagram(source, is_newest, now)) {
-    are_notices_valid_ &= link->target.peer_address.length != 0;
+  if (!link->is_dialed && link->address_selector.record_datagram(source, is_newest, now) &&
+      source != link->target.peer_address) {
+    are_notices_valid_ = false;
     link->target.peer_address = source;
+    if (link->liveness_path) {
+      link->liveness_path->peer_addresses.push_value(source);
+    }
   }
   if (!content ||
       std::cmp_greater(content->due_time_us, (now + kMaxMarkedDelay).time_since_epoch().count())) {

@@ -3,6 +3,8 @@
 
 #include <netinet/in.h>
 
+#include <cstring>
+
 #include "daemon/transport/datagram_cipher.h"
 #include "daemon/transport/sockets.h"
 #include "daemon/transport/stream.h"
@@ -16,6 +18,9 @@ struct DatagramAddress {
 
   static DatagramAddress narrow(const SocketAddress& address);
   [[nodiscard]] SocketAddress widen() const;
+  bool operator==(const DatagramAddress& other) const {
+    return length == other.length && std::memcmp(&storage, &other.storage, length) == 0;
+  }
 };
 
 struct DatagramTarget {

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "core/liveness/spsc_queue.h"
 #include "daemon/transport/peer_address_selector.h"
 
 namespace pomona {
@@ -20,6 +21,8 @@ struct LivenessPath {
   PeerAddressSelector address_selector;
 
   // The loop writes these.
+  // Each new address of the dialer. On a slow link, the acceptor's thread may have to send first.
+  SpscQueue<DatagramAddress> peer_addresses;
   std::atomic<Duration> emulated_delay;
   std::atomic<double> emulated_loss_probability = 0;
   std::atomic<TimePoint> cut_time = kNever;  // It may be announced in advance. No datagram arrives after it.

@@ -79,6 +79,11 @@ class LivenessThread::Worker {
         descriptors_.push_back({(*path)->target.socket, POLLIN});
       }
     }
+    for (LivenessPath* path : paths_) {
+      while (const DatagramAddress* address = path->peer_addresses.pop_value()) {
+        path->target.peer_address = *address;
+      }
+    }
     std::erase_if(paths_,
                   [](LivenessPath* path) { return path->is_closed && !path->is_released.exchange(true); });
   }

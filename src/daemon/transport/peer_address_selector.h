@@ -4,7 +4,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cstring>
 
 #include "daemon/transport/datagram_socket.h"
 
@@ -18,8 +17,7 @@ class PeerAddressSelector {
   // Call it for each datagram with the connection's ID, also a rejected one. `is_newest` says that it is
   // authentic and has the highest sequence number. Returns whether `source` is now the peer's address.
   [[nodiscard]] bool record_datagram(const DatagramAddress& source, bool is_newest, TimePoint now) {
-    if (source.length != last_source_.length ||
-        std::memcmp(&source.storage, &last_source_.storage, source.length) != 0) {
+    if (source != last_source_) {
       last_source_ = source;
       sole_source_since_ = kNever;
     }

@@ -452,6 +452,20 @@ TEST_F(RemoteLink, LinkWithALivenessPathGetsNoStallNotice) {
   EXPECT_EQ(b.events.size(), 0);
 }
 
+TEST_F(RemoteLink, LivenessPathOfTheAcceptorGetsTheAddressThatTheLoopLearns) {
+  connect_hosts();
+  const auto path = b.transport->open_liveness_path(link, LivenessSessionId{1});
+  ASSERT_EQ(path->target.peer_address.length, 0);
+
+  read_until_datagram(b);
+  read_until_datagram(b);
+
+  const DatagramAddress* address = path->peer_addresses.pop_value();
+  ASSERT_NE(address, nullptr);
+  EXPECT_EQ(convert_to_endpoint(address->widen()), convert_to_endpoint(a.address));
+  EXPECT_EQ(path->peer_addresses.pop_value(), nullptr);
+}
+
 TEST_F(RemoteLink, OnlyOneLivenessPathGetsTheKeysOfAConnection) {
   connect_hosts();
   const auto seal_first_datagram = [](LivenessPath& path) {
