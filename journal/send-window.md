@@ -48,10 +48,10 @@ The table counts the runs with a lost adjacency, of 240: 64 to 4,000 kbit/s, buc
 | A credit of 3.5 s | 58 | 5 |
 | Both, with 2,500 bytes | 0 | 6 |
 | That, and payload in such frames too | 0 | 3 |
-| **Frames of 3,500 bytes, and a credit for the link's own bytes** | 0 | 7 |
+| **Frames of 3,500 bytes, and a credit for the link's own bytes** | 0 | 10 |
 
 Small frames of payload would multiply the frames of an overloaded router, which cannot tell that its links are fast. A fixed credit would keep a link up behind another sender's queue of 3 s, while its tunnels should leave it.
 So `BurstMeter` credits only the bytes that this connection has carried since its last punctual message, and only for 5.4 s.
 
-- **Cost:** The start of 600 routers on 8 cores sent 560,000 frames instead of 460,000, and took 79 to 83 s of CPU time instead of 67 to 73, at `-O1` beside other work.
-- **A wrong first version** sent frames until the window was full. The two ends' probes acknowledged each other's frames, so neither ever filled it. A probe's size is now fixed at its start.
+- **Cost:** The start of 600 routers on 8 cores sent about 500,000 frames, against 460,000 to 520,000. Its CPU time was within the noise: 69 and 72 s, against 67 to 83.
+- **A wrong first version** sent one frame in each slice. The two ends' probes then acknowledged each other without end, and once that was fixed, waits for a core between the frames made fast links seem slow. All frames of a probe now leave in one slice.

@@ -59,6 +59,9 @@ class Adjacency {
   void set_writable(bool is_writable);
 
   [[nodiscard]] bool needs_frame(TimePoint now) const;
+  [[nodiscard]] bool has_partial_probe() const {
+    return connection_ && connection_->pacer.get_window().has_partial_probe();
+  }
   // Returns whether the added part only renews the lease.
   bool fill_frame(wire::Frame& frame, TimePoint now);
   // Follows fill_frame and all payload. See FramePacer::finish_frame.

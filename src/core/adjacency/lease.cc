@@ -37,7 +37,8 @@ tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message
     return {};
   }
   const bool is_repeated =
-      std::exchange(peer_timestamp_us_, message.timestamp_us()) == message.timestamp_us();
+      std::exchange(peer_timestamp_us_, message.timestamp_us()) == message.timestamp_us() &&
+      message.datagram_number() != 0;
   timing_.received_at = received_at;
   if (message.echo_timestamp_us() != 0) {
     const Duration round_trip =

@@ -61,9 +61,7 @@ bool SendWindow::is_busy() const {
 }
 
 TimePoint SendWindow::get_probe_time() const {
-  return (size_bytes_ < kBurstBytes || remaining_probe_bytes_ > 0) && open_request_count_ == 0
-             ? probes_.get_probe_time()
-             : kNever;
+  return size_bytes_ < kBurstBytes && open_request_count_ == 0 ? probes_.get_probe_time() : kNever;
 }
 
 std::ptrdiff_t SendWindow::get_probe_bytes() const {
@@ -71,7 +69,6 @@ std::ptrdiff_t SendWindow::get_probe_bytes() const {
 }
 
 std::ptrdiff_t SendWindow::get_remaining_probe_bytes() const {
-  // The size is fixed at the start, since the peer's own probe acknowledges each frame.
   return remaining_probe_bytes_ > 0
              ? remaining_probe_bytes_
              : std::min(size_bytes_ - queued_bytes_, kBurstBytes / (kMaxGrowthFactor - 1));

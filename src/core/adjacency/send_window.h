@@ -86,6 +86,8 @@ class SendWindow {
   // When a frame should be padded to get_probe_bytes, or kNever.
   [[nodiscard]] TimePoint get_probe_time() const;
   [[nodiscard]] std::ptrdiff_t get_probe_bytes() const;
+  // Whether the last frame has begun a probe, and the next one must follow in the same slice.
+  [[nodiscard]] bool has_partial_probe() const { return remaining_probe_bytes_ > 0; }
   [[nodiscard]] bool has_overdue_probe(TimePoint now, const Timers& timers) const;
   // Only payload then opens the window.
   void disable_probes() { probes_.disable_probes(); }

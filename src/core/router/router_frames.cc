@@ -1,4 +1,5 @@
-// Splits a received frame among the modules, and builds at most one frame for each link in each slice.
+// Splits a received frame among the modules, and builds one frame for each link in a slice, or the frames of
+// a probe.
 #include <fmt/core.h>
 #include <google/protobuf/arena.h>
 
@@ -218,6 +219,10 @@ void Router::Modules::send_frames() {
     if (has_notifications || get_payload_time(link) <= context.now.monotonic ||
         link_state.needs_frame(link) || repair_notices.needs_frame(link)) {
       send_frame(link, has_notifications);
+      // A wait for a core between the frames of a probe would make a fast link seem slow.
+      while (link_state.get_adjacencies().find_adjacency(link)->has_partial_probe()) {
+        send_frame(link, /*has_notifications=*/false);
+      }
     }
   }
 }

@@ -214,7 +214,11 @@ void RouterHost::finish_slice() {
 }
 
 void RouterHost::send_frames(const Output& output) {
-  for (const LinkFrame& frame : output.link_frames) {
+  for (LinkId previous_link = kNoLink; const LinkFrame& frame : output.link_frames) {
+    // Each frame of a probe gets its own TLS record, so that the peer reads it before the next has arrived.
+    if (std::exchange(previous_link, frame.link) == frame.link) {
+      transport_.flush_frames();
+    }
     transport_.queue_frame(frame.link, frame.bytes);
   }
   for (const SessionFrame& frame : output.session_frames) {
