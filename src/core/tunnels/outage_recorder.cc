@@ -330,8 +330,16 @@ void OutageRecorder::append_update(std::uint64_t number, RecordCache& records, O
       update.follows_start = !update.links.empty();
       update.cause = update.follows_start ? ChangeCause::kLinkFailure : update.cause;
     }
-    if (update.is_settled && update.cause == ChangeCause::kLinkFailure && update.links.empty()) {
-      add_down_links(outage, records, update);
+    // No report may match, and the link may be repaired before the outage is settled.
+    if (update.cause == ChangeCause::kLinkFailure && update.links.empty()) {
+      if (!outage.down_links || outage.down_links->links.empty()) {
+        outage.down_links = std::make_unique<OutageUpdate>();
+        add_down_links(outage, records, *outage.down_links);
+      }
+      if (update.is_settled) {
+        update.links = outage.down_links->links;
+        update.srlgs = outage.down_links->srlgs;
+      }
     }
   }
   if (update.end) {

@@ -53,6 +53,7 @@ class OutageRecorder : HeadEndPart {
     OutageUpdate update;
     Route route;  // For the outage of a start, the last one before it.
     std::optional<LinkId> failed_link;
+    std::unique_ptr<OutageUpdate> down_links;  // Names those of `route` that a pass has first found down.
     TimePoint up_since;
     TimePoint evidence_time;  // Every link of `route` has worked at or after it.
     TimePoint detection_time;

@@ -101,6 +101,17 @@ TEST_F(OutageRecords, TimeBeforeAFailureThatOnlyWrongClocksDateIsUnknown) {
   EXPECT_GE(unknown_periods.at(0).start, cut_time - kMaxEvidenceAge);
 }
 
+TEST_F(OutageRecords, ShortCutThatOnlyWrongClocksReportNamesItsLink) {
+  start_diamond();
+  get_network().jump_wall_clock("a", 1min);
+  cut_link("bd");
+  run_for(1s);
+  collect_outages("a");
+  repair_link("bd");
+
+  EXPECT_THAT(get_only_outage().srlgs, ElementsAre("duct"));
+}
+
 TEST_F(OutageRecords, ReportOfALaterLossDoesNotDateAFailureThatHasNoReport) {
   start_network({{.name = "ab", .delay = 50ms},
                  {"bc"},
