@@ -49,6 +49,7 @@ void OutageReplicator::handle_session_opened(const std::string& name, bool hosts
   if (const auto entry = replicas_.find(name); entry != replicas_.end()) {
     entry->second = hosts_outages ? Replica{Replica::Session::kOpen}
                                   : Replica{Replica::Session::kWithoutOutages, OutagePosition()};
+    known_positions_[name] = std::max(known_positions_[name], entry->second.position);
     deadline_ = {};
   }
 }
@@ -74,7 +75,7 @@ void OutageReplicator::handle_frame(const std::string& name, std::string_view by
     fail_replica(name, replica, response.error(), now);
     return;
   }
-  replica.position = decode_outage_position(response.position());
+  known_positions_[name] = replica.position = decode_outage_position(response.position());
   replica.chunk_bytes = std::clamp(now - replica.request_time > kMaxChunkRoundTrip ? replica.chunk_bytes / 2
                                    : replica.snapshot || response.has_chunk()      ? replica.chunk_bytes * 2
                                                                                    : replica.chunk_bytes,
@@ -100,21 +101,23 @@ void OutageReplicator::begin_comparison(bool trusts_file) {
   deadline_ = {};
 }
 
-std::vector<std::string> OutageReplicator::list_awaited_replicas(bool has_lost_records, bool is_late) const {
-  std::vector<std::string> unanswered;
-  std::size_t pending_count = 0;
+std::vector<std::string> OutageReplicator::list_awaited_replicas(bool is_late) const {
+  const bool has_lost_records =
+      file_position_ == OutagePosition() ||
+      std::ranges::any_of(known_positions_, [&](const auto& known) { return known.second > file_position_; });
+  std::vector<std::string> awaited;
+  std::size_t answer_count = 0;
   for (const auto& [name, replica] : replicas_) {
-    if (!replica.position) {
-      unanswered.push_back(name);
-      pending_count += replica.session == Replica::Session::kOpen && replica.error.empty() ? 1 : 0;
+    const auto known = known_positions_.find(name);
+    const bool has_had_session = known != known_positions_.end();
+    if (has_lost_records ? replica.position.has_value() : has_had_session && known->second) {
+      ++answer_count;
+    } else if (has_lost_records || (has_had_session && !trusts_file_)) {
+      awaited.push_back(name);
     }
   }
   // Such a quorum has a member of every majority.
-  const bool has_quorum = 2 * unanswered.size() <= replicas_.size();
-  const bool can_proceed = has_lost_records ? has_quorum && is_late
-                                            : trusts_file_ || (has_quorum ? pending_count == 0 || is_late
-                                                                          : pending_count == 0 && is_late);
-  return can_proceed ? std::vector<std::string>() : unanswered;
+  return is_late && 2 * answer_count >= replicas_.size() ? std::vector<std::string>() : awaited;
 }
 
 std::optional<std::string> OutageReplicator::advance_comparison(TimePoint now) {
@@ -123,16 +126,13 @@ std::optional<std::string> OutageReplicator::advance_comparison(TimePoint now) {
     if (!file_position_ || now < comparing->retry_time) {
       return file_error_.empty() ? "reading the own file" : file_error_;
     }
-    const auto best =
-        std::ranges::max_element(replicas_, {}, [](const auto& entry) { return entry.second.position; });
-    const bool has_later_copy = best != replicas_.end() && best->second.position > file_position_;
-    if (const std::vector<std::string> awaited =
-            list_awaited_replicas(has_later_copy || file_position_ == OutagePosition(),
-                                  now >= *comparing->start + kComparisonTimeout);
+    if (const auto awaited = list_awaited_replicas(now >= *comparing->start + kComparisonTimeout);
         !awaited.empty()) {
       return fmt::format("waiting for replicas {}", fmt::join(awaited, ", "));
     }
-    if (has_later_copy) {
+    if (const auto best =
+            std::ranges::max_element(replicas_, {}, [](const auto& entry) { return entry.second.position; });
+        best != replicas_.end() && best->second.position > file_position_) {
       state_ = Fetching{best->first, *best->second.position};
     } else {
       state_ = Sending();
@@ -162,7 +162,7 @@ void OutageReplicator::write_fetched_chunk(const wire::OutageChunk& chunk, TimeP
                                                 fetching.source, is_complete.error().message));
         const bool is_corrupt = is_complete.error().is_corruption;
         if (const auto source = replicas_.find(fetching.source); is_corrupt && source != replicas_.end()) {
-          source->second.position = OutagePosition();
+          known_positions_[source->first] = source->second.position = OutagePosition();
         }
         state_ = Comparing{.retry_time = is_corrupt ? now : now + kCopyRetryInterval};
       } else if (*is_complete) {

@@ -78,7 +78,7 @@ class OutageReplicator {
   struct Sending {};
 
   // Returns the replicas that a comparison has to wait for.
-  [[nodiscard]] std::vector<std::string> list_awaited_replicas(bool has_lost_records, bool is_late) const;
+  [[nodiscard]] std::vector<std::string> list_awaited_replicas(bool is_late) const;
   void write_fetched_chunk(const wire::OutageChunk& chunk, TimePoint now);
   void send_next_request(const std::string& name, Replica& replica, TimePoint now);
   void send_patch(const std::string& name, Replica& replica, TimePoint now);
@@ -98,6 +98,9 @@ class OutageReplicator {
   std::uint64_t last_request_number_;
   std::variant<Comparing, Fetching, Sending> state_;
   std::map<std::string, Replica> replicas_;
+  // By each replica that has had a session with this process: its last known position, also after that
+  // session.
+  std::map<std::string, std::optional<OutagePosition>> known_positions_;
   bool trusts_file_ = false;
   bool has_fetched_file_ = false;
   bool has_job_ = false;                         // There is at most one, so their queue is bounded.

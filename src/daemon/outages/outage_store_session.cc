@@ -146,6 +146,8 @@ void OutageStore::start_session(const OutageSession& undated_session, Instant no
   session_->stop_time = find_stop_time(
       undated_session, heartbeat_.clock_id == clock_id_ ? measure_clock_step(now) : Duration{});
   const OutageSession session = follow_boot(undated_session, now);
+  // A copy has no heartbeat, so the table must name the clock even if it has made no step.
+  apply_correction({});
   // The file follows a step since its last record only after this.
   const UnixTime start = clock_.to_file_time(session.start - measure_clock_step(now));
   const UnixTime recorded_until = from_unix_us(heartbeat_.recorded_until_unix_us);

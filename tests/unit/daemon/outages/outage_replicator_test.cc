@@ -76,7 +76,8 @@ class OutageReplication : public testing::Test {
     if (replicator->take_fetched_file()) {
       store_->schedule_replacement();
     }
-    write_pass({.session = OutageSession{now.wall}, .periods = {{TunnelPeriodUpdate::Kind::kLoaded, "t"}}});
+    write_pass({.session = OutageSession{.start = now.wall, .saved_periods = saved_periods},
+                .periods = {{TunnelPeriodUpdate::Kind::kLoaded, "t"}}});
     return std::nullopt;
   }
 
@@ -146,6 +147,7 @@ class OutageReplication : public testing::Test {
   OutageLimits limits;
   std::optional<OutageReplicator> replicator;
   std::vector<std::string> events;
+  std::vector<SavedPeriod> saved_periods;
   std::size_t sent_bytes = 0;
 
  private:
@@ -207,7 +209,7 @@ TEST_F(OutageReplication, EmptyDiskGetsTheLatestCopyAndOnlyItsLastSecondsAreUnkn
   expect_equal_copies();
 }
 
-TEST_F(OutageReplication, OldDiskGetsTheLaterCopy) {
+TEST_F(OutageReplication, OldDiskGetsTheLaterCopyAlthoughItsReplicasLeaveBeforeAndAfterTheirAnswers) {
   const fs::path old_disk = directory.get_path() / "old";
   stop_owner();
   copy(get_own_path().parent_path(), old_disk);
@@ -218,8 +220,16 @@ TEST_F(OutageReplication, OldDiskGetsTheLaterCopy) {
   stop_owner();
   copy(old_disk, get_own_path().parent_path(),
        fs::copy_options::overwrite_existing | fs::copy_options::recursive);
-  start_owner(kReplicas);
-  start_session();
+  start_owner({"b", "c"});
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    replicator->handle_session_closed("b");
+    replicator->handle_session_closed("c");
+    EXPECT_NE(start_session(), std::nullopt);
+    replicator->handle_session_opened("b", /*hosts_outages=*/true);
+    replicator->handle_session_opened("c", /*hosts_outages=*/true);
+    run_for(1s);
+  }
+  EXPECT_EQ(start_session(), std::nullopt);
   EXPECT_EQ(count_outages(), 2);
   EXPECT_THAT(events, testing::ElementsAre("outages_fetched"));
 }
@@ -236,6 +246,24 @@ TEST_F(OutageReplication, EmptyDiskWaitsForAQuorumAndAnIntactOneDoesNot) {
   replicator->handle_session_opened("d", /*hosts_outages=*/true);
   EXPECT_EQ(start_session(), std::nullopt);
   EXPECT_EQ(count_outages(), 1);
+}
+
+TEST_F(OutageReplication, FetchAfterAnUpgradeKeepsTheTimes) {
+  write_outages(1);
+  stop_owner();
+  SqliteConnection(get_own_path())
+      .execute_script("UPDATE clock SET (transaction_count, id, wall_offset) = (0, 0, 0)");
+  start_owner(kReplicas);
+  start_session();
+  const ChangeTime change_time{now.wall, /*clock_id=*/1, now.monotonic};
+  const UnixTime start = read_outages(get_source(), {}).value().outages.at(0).start;
+  run_for(20s);
+  write_outages(1);
+  run_for(2s);
+  lose_disk(kReplicas);
+  saved_periods = {{.name = "t", .time = change_time}};
+  start_session();
+  EXPECT_EQ(read_outages(get_source(), {}).value().outages.at(1).start, start);
 }
 
 TEST_F(OutageReplication, CorruptCopyIsSkippedAndRefilled) {
