@@ -149,6 +149,19 @@ def test_an_announced_restart_is_neither_an_outage_nor_unknown(lab):
     assert [row["unknown_us"] for row in read_availability(lab, "1h")] == [0, 0]
 
 
+def test_the_end_of_an_outage_is_stored_before_the_next_heartbeat(create_lab):
+    lab = create_lab(make_topology([make_link("a", "b")]))
+    lab.add_tunnel("a", "t", "b", 1)
+    lab.run("lab", "cut", "a_b")
+    time.sleep(2.5)
+    list_outages(lab)  # The next heartbeat is over 2 s later.
+    lab.run("lab", "repair", "a_b")
+    wait_until(lambda: lab.fetch("a", "tunnels/t")["state"] == "up")
+    time.sleep(1)
+    restart_router(lab, "a")
+    assert [row["cause"] for row in list_outages(lab)] == ["link_failure", "head_end_down"]
+
+
 def test_a_query_makes_no_write_just_after_a_cut_and_lists_the_outage_without_an_end(create_lab):
     lab = create_lab(make_topology([make_link("a", "b")]))
     lab.add_tunnel("a", "t", "b", 1)

@@ -10,14 +10,17 @@ namespace {
 
 // Returns the time of the last keepalive in the direction that has fallen silent first. So the link has
 // failed within one interval after it.
-TimePoint find_last_working_time(const Adjacency& adjacency) {
+TimePoint find_last_working_time(const Adjacency& adjacency, TimePoint now) {
   const Duration delay = adjacency.get_delay_monitor().get_declared_delay();
   const TimePoint echo_time = adjacency.get_last_echo_time();
   const TimePoint peer_send_time = adjacency.get_last_arrival_time() - delay;
+  const Timers timers = adjacency.get_negotiated_timers();
   // A frame of the peer's loop can follow the echo of its thread by one more interval.
-  const bool has_peer_missed_keepalive =
-      peer_send_time > echo_time + delay + (2 * adjacency.get_negotiated_timers().keepalive_interval);
-  return has_peer_missed_keepalive ? echo_time : std::max(echo_time, peer_send_time);
+  const bool has_peer_missed_keepalive = peer_send_time > echo_time + delay + (2 * timers.keepalive_interval);
+  const bool was_paused = now > peer_send_time + delay + timers.hold_time + timers.keepalive_interval;
+  return has_peer_missed_keepalive || was_paused
+             ? echo_time
+             : std::clamp(peer_send_time, echo_time, echo_time + delay + timers.keepalive_interval);
 }
 
 }  // namespace
@@ -314,9 +317,10 @@ void AdjacencyTable::report_loss(const Adjacency& adjacency, std::string_view ca
   ++loss_count_;
   const std::optional<RetainedAdjacency>& retained = adjacency.get_retained();
   const TimePoint overdue_time = retained ? kNever : adjacency.get_overdue_time();
-  losses_.record_loss(adjacency.get_link(),
-                      retained ? retained->echo_time : find_last_working_time(adjacency), overdue_time,
-                      context_.now);
+  losses_.record_loss(
+      adjacency.get_link(),
+      retained ? retained->echo_time : find_last_working_time(adjacency, context_.now.monotonic),
+      overdue_time, context_.now);
   changes_.push_back({.link = adjacency.get_link(),
                       .is_up = false,
                       .is_silent = adjacency.get_expiry() <= context_.now.monotonic});

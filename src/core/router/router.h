@@ -111,6 +111,8 @@ class Router {
   [[nodiscard]] TimePoint get_last_failure_time() const;
   // When a failure last began an outage of an own tunnel.
   [[nodiscard]] TimePoint get_last_outage_time() const;
+  // When a pass is due for the end of a stored outage, or kNever. After a crash, that outage would last.
+  [[nodiscard]] TimePoint get_outage_end_deadline() const;
   // A host that is this late for Output::read_deadline sends an empty datagram on each link of protocol
   // version
   // 3. Returns nullopt if there is none. See docs/protocol/keepalives.md#stall-notices.

@@ -51,6 +51,13 @@ TimePoint Router::get_last_failure_time() const {
                    get_last_outage_time()});
 }
 
+TimePoint Router::get_outage_end_deadline() const {
+  // The tunnels that return together share one pass.
+  constexpr Duration kMaxStorageDelay = std::chrono::milliseconds(100);
+  const TimePoint end_time = modules_->head_end.get_outages().get_unstored_end_time();
+  return end_time == kNever ? kNever : end_time + kMaxStorageDelay;
+}
+
 TimePoint Router::get_last_outage_time() const {
   return modules_->head_end.get_outages().get_last_detection_time();
 }

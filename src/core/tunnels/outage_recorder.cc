@@ -1,6 +1,7 @@
 #include "core/tunnels/outage_recorder.h"
 
 #include <algorithm>
+#include <span>
 
 #include "core/model/records.h"
 #include "core/wire/link_state.pb.h"
@@ -77,13 +78,8 @@ class OutageRecorder::RecordCache {
     std::size_t lost_count = 0;
     std::map<std::string, std::size_t> lost_counts_by_srlg;
     for (const EdgeIndex edge : graph_.get_node(node).out_edges) {
-      const auto has_loss = [&](NodeIndex end) {
-        return std::ranges::any_of(get_record(end).link_losses(), [&](const wire::LinkLoss& loss) {
-          return LinkId{loss.link()} == graph_.get_details(edge).link &&
-                 std::chrono::abs(decode_loss_times(loss).end - time) < kOutageSettlingTime;
-        });
-      };
-      if (const NodeIndex neighbor = graph_.get_edge(edge).to; has_loss(neighbor) || has_loss(node)) {
+      if (const NodeIndex neighbor = graph_.get_edge(edge).to;
+          has_loss(neighbor, edge, time) || has_loss(node, edge, time)) {
         OutageUpdate lost;
         add_failed_link(lost, get_record(neighbor), graph_.get_link_name(edge));
         std::ranges::for_each(lost.srlgs, [&](const std::string& srlg) { ++lost_counts_by_srlg[srlg]; });
@@ -97,11 +93,31 @@ class OutageRecorder::RecordCache {
                            });
   }
 
+  // Whether the record of `node` lacks its losses of about `time`, since it is cut off or has crashed.
+  bool is_silent(NodeIndex node, UnixTime time) {
+    const auto [entry, is_new] = silent_routers_.try_emplace(node);
+    if (is_new) {
+      entry->second =
+          !is_reachable(node) || std::ranges::any_of(graph_.get_node(node).out_edges, [&](EdgeIndex edge) {
+            return has_loss(graph_.get_edge(edge).to, edge, time) && !has_loss(node, edge, time);
+          });
+    }
+    return entry->second;
+  }
+
  private:
+  bool has_loss(NodeIndex node, EdgeIndex edge, UnixTime time) {
+    return std::ranges::any_of(get_record(node).link_losses(), [&](const wire::LinkLoss& loss) {
+      return LinkId{loss.link()} == graph_.get_details(edge).link &&
+             std::chrono::abs(decode_loss_times(loss).end - time) < kOutageSettlingTime;
+    });
+  }
+
   const Graph& graph_;
   const OutageSources& sources_;
   std::map<NodeIndex, wire::TopologyRecord> records_;
   std::map<NodeIndex, bool> router_failures_;
+  std::map<NodeIndex, bool> silent_routers_;
 };
 
 OutageRecorder::OutageRecorder(const HeadEndPart& part)
@@ -210,6 +226,7 @@ void OutageRecorder::update_outage(TrackedTunnel& tracked, const Tunnel& tunnel,
 void OutageRecorder::end_outage(PendingOutage& outage) {
   outage.end = get_now();
   outage.update.end = context_.now.wall;
+  unstored_end_time_ = std::min(unstored_end_time_, outage.is_stored ? outage.end : kNever);
   queue_outage(outage);
 }
 
@@ -253,6 +270,7 @@ OutageBatch OutageRecorder::take_batch(const OutageSources& sources) {
     batch.session->has_lost_all_links = has_lost_all_links(records);
   }
   if (pass_period_count_ + pass_outage_count_ == 0) {
+    unstored_end_time_ = kNever;
     pass_period_count_ = periods_.size();
     pass_outage_count_ = queued_numbers_.size();
     // The evidence does not cover a route that a tunnel has left.
@@ -322,8 +340,13 @@ void OutageRecorder::append_update(std::uint64_t number, RecordCache& records, O
     update.is_settled = get_now() >= outage.detection_time + kOutageSettlingTime || update.is_withdrawn;
     if (update.cause != ChangeCause::kStart) {
       locate_failure(outage, records);
-      unknown_start =
-          update.is_settled && !update.is_withdrawn ? split_unknown_time(outage, records) : kNever;
+      // A crash may make any update the last one.
+      const bool is_written = (update.is_settled || !outage.is_suspected) && !update.is_withdrawn;
+      unknown_start = is_written ? split_unknown_time(outage, records) : kNever;
+      if (const auto stored = std::exchange(outage.stored_unknown_start, std::nullopt)) {
+        const UnixTime start = correct_wall_time(stored->update, stored->time);
+        batch.unverified_periods.push_back({.name = update.name, .start = start, .end = start});
+      }
     } else if (update.is_settled && !update.end) {
       // The crash may have lost the outage of a failure, or the head-end may have missed that failure.
       add_down_links(outage, records, update);
@@ -353,8 +376,10 @@ void OutageRecorder::append_update(std::uint64_t number, RecordCache& records, O
     batch.unverified_periods.push_back({.name = update.name,
                                         .start = convert_time(unknown_start),
                                         .end = outage.is_suspected ? end : update.start});
+    outage.stored_unknown_start = {batch.unverified_periods.back().start, unknown_start};
   }
   if (!outage.is_suspected) {
+    outage.is_stored = true;
     batch.outages.push_back(update);
   }
   outage.is_queued = false;
@@ -382,11 +407,13 @@ TimePoint OutageRecorder::find_unknown_start(const PendingOutage& outage, Record
   if (outage.is_suspected) {
     return outage.link_failure_time == kNever ? kNever : outage.start;
   }
-  // A link whose two ends are cut off may have failed earlier than the reported one.
+  // A link whose two ends are silent may have failed earlier than the reported one.
   const Graph& graph = ted_.get_graph();
   const TimePoint evidence_time = std::max(outage.up_since, outage.evidence_time);
+  const UnixTime time = context_.now.wall - (get_now() - outage.detection_time);
   const auto is_hidden = [&](EdgeIndex edge) {
-    return !records.is_reachable(graph.get_edge(edge).from) && !records.is_reachable(graph.get_edge(edge).to);
+    return records.is_silent(graph.get_edge(edge).from, time) &&
+           records.is_silent(graph.get_edge(edge).to, time);
   };
   return evidence_time < outage.start &&
                  std::ranges::any_of(ted_.resolve_route(table_.get_own_id(), outage.route), is_hidden)
@@ -417,7 +444,12 @@ bool OutageRecorder::match_losses(PendingOutage& outage, EdgeIndex edge, TimePoi
   const std::array ends{graph.get_edge(edge).from, graph.get_edge(edge).to};
   bool has_failed = link == outage.failed_link;
   bool was_detected = false;
-  for (const NodeIndex node : ends) {
+  // If this router's clock is behind, an old loss can seem recent.
+  const bool has_future_loss = std::ranges::any_of(ends, [&](NodeIndex node) {
+    const auto& losses = records.get_record(node).link_losses();
+    return !losses.empty() && decode_loss_times(*losses.rbegin()).end > context_.now.wall + kMinClockStep;
+  });
+  for (const NodeIndex node : std::span(ends).first(has_future_loss ? 0 : ends.size())) {
     for (const wire::LinkLoss& loss : records.get_record(node).link_losses()) {
       const auto [failure_time, detection_time] = decode_loss_times(loss);
       if (LinkId{loss.link()} == link && convert_time(failure_time) <= latest_failure &&
@@ -448,7 +480,9 @@ void OutageRecorder::locate_failure(PendingOutage& outage, RecordCache& records)
   bool is_certain = !outage.is_suspected;
   const auto match_route = [&](TimePoint earliest_detection) {
     for (const EdgeIndex edge : ted_.resolve_route(table_.get_own_id(), outage.route)) {
-      is_certain |= match_losses(outage, edge, earliest_detection, records);
+      // A report alone may be an old one, which a wrong clock makes recent.
+      is_certain |= match_losses(outage, edge, earliest_detection, records) &&
+                    ted_.get_last_failure_time() >= earliest_detection;
     }
   };
   match_route(

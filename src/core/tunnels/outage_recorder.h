@@ -37,9 +37,17 @@ class OutageRecorder : HeadEndPart {
   [[nodiscard]] TimePoint get_up_time(TunnelId tunnel) const { return tunnels_.at(tunnel).up_since; }
   void set_up_time(TunnelId tunnel, TimePoint time) { tunnels_.at(tunnel).up_since = time; }
   [[nodiscard]] TimePoint get_last_detection_time() const { return last_detection_time_; }
+  // When the first outage ended that the host still has without its end, or kNever.
+  [[nodiscard]] TimePoint get_unstored_end_time() const { return unstored_end_time_; }
 
  private:
   class RecordCache;
+
+  template <typename Update>
+  struct Timed {
+    Update update;
+    TimePoint time;
+  };
 
   struct TrackedTunnel {
     std::string name;
@@ -64,12 +72,9 @@ class OutageRecorder : HeadEndPart {
     bool has_failed_link_report = false;  // `link_failure_time` includes a loss of `failed_link`.
     bool is_suspected = false;  // The tunnel left `route` without a notice, which may have been on its way.
     bool is_queued = false;
-  };
-
-  template <typename Update>
-  struct Timed {
-    Update update;
-    TimePoint time;
+    bool is_stored = false;
+    // Of the unknown time before it, which the next update replaces.
+    std::optional<Timed<UnixTime>> stored_unknown_start;
   };
 
   void record_period(TrackedTunnel& tracked, const Tunnel& tunnel, const TunnelTransition& transition);
@@ -108,6 +113,7 @@ class OutageRecorder : HeadEndPart {
   TimePoint pass_recorded_until_;
   std::uint64_t last_number_ = 0;
   TimePoint last_detection_time_ = TimePoint::min();
+  TimePoint unstored_end_time_ = kNever;
 };
 
 }  // namespace pomona

@@ -397,7 +397,9 @@ void OutageStore::write_unverified_periods(const OutageBatch& batch) {
 }
 
 void OutageStore::write_unverified_period(const UnverifiedPeriod& period) {
-  run_sql("INSERT OR REPLACE INTO unverified_periods VALUES (?, ?, ?, ?)",
+  run_sql(period.start == period.end
+              ? "DELETE FROM unverified_periods WHERE name = ?1 AND start = ?2 AND router = ?3 AND start = ?4"
+              : "INSERT OR REPLACE INTO unverified_periods VALUES (?, ?, ?, ?)",
           {period.name, to_unix_us(period.start), static_cast<std::int64_t>(to_integer(period.router)),
            to_unix_us(period.end)});
 }

@@ -80,13 +80,15 @@ RecordService::~RecordService() {
   }
 }
 
-bool RecordService::is_pass_requested() const {
-  return !waiting_queries_.empty() ||
-         std::max(flush_time_, host_.get_router().get_last_outage_time()) > pass_start_;
+TimePoint RecordService::get_requested_pass_time() const {
+  const bool is_requested = !waiting_queries_.empty() ||
+                            std::max(flush_time_, host_.get_router().get_last_outage_time()) > pass_start_;
+  return is_requested ? earliest_time_
+                      : std::max(earliest_time_, host_.get_router().get_outage_end_deadline());
 }
 
 TimePoint RecordService::get_next_deadline() const {
-  return std::min({due_time_, is_pass_requested() ? earliest_time_ : kNever,
+  return std::min({due_time_, get_requested_pass_time(),
                    commits_.has_values() ? TimePoint() : replication_.get_next_deadline()});
 }
 
@@ -108,7 +110,7 @@ void RecordService::run_due_work() {
     replication_.get_replicator().handle_commit(std::move(commit));
   }
   replication_.run_due_work(now);
-  if (now < earliest_time_ || (now + kPassSlack < due_time_ && !is_pass_requested())) {
+  if (now < earliest_time_ || (now + kPassSlack < due_time_ && now < get_requested_pass_time())) {
     return;
   }
   const auto postpone = [this](TimePoint time) {

@@ -66,7 +66,7 @@ class RecordService final : public RecordBackend {
     std::string last_error;
   };
 
-  [[nodiscard]] bool is_pass_requested() const;
+  [[nodiscard]] TimePoint get_requested_pass_time() const;
   template <typename Result>
   void submit_query(tl::expected<Result, CommandError> (*read_result)(const OutageSource&,
                                                                       const RecordQuery&),

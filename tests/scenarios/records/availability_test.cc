@@ -84,6 +84,14 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
   }
 
   void end_faults() {
+    // A loss of packets that no router notices is not recorded.
+    for (auto& [name, intervals] : truth_) {
+      if (TrueInterval& last = intervals.back();
+          last.state == State::kDown && last.time.end - last.time.start < Timers().hold_time) {
+        const QueryResult<TunnelView> tunnel = find_tunnel("a/" + name);
+        last.state = tunnel && tunnel->is_up ? State::kUnseen : last.state;
+      }
+    }
     std::ranges::for_each(std::exchange(cut_links_, {}),
                           [this](const std::string& link) { repair_link(link); });
     step_clock(-clock_error_);
@@ -221,10 +229,18 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
         is_written = batch->recorded_until ? std::optional(true) : std::nullopt;
       }
     });
-    EXPECT_TRUE(
-        get_simulator().run_until(get_simulator().get_time() + 1s, [&] { return is_written.has_value(); }));
+    for (int count = 0; count < 1000 && !is_written; ++count) {
+      run_for(1ms);
+    }
+    EXPECT_TRUE(is_written.has_value());
     next_pass_time_ = get_simulator().get_time() + 2500ms;
     return is_written.value_or(false);
+  }
+
+  bool is_end_due() {
+    get_simulator().post_input(
+        "a", [this](Router& router) { has_unstored_end_ = router.get_outage_end_deadline() != kNever; });
+    return std::exchange(has_unstored_end_, false);
   }
 
   State read_state(const std::string& name) {
@@ -259,7 +275,7 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
         }
         intervals.back().time.end = now;
       }
-      if (store_ && get_simulator().get_time() >= next_pass_time_) {
+      if (store_ && (get_simulator().get_time() >= next_pass_time_ || is_end_due())) {
         write_pass();
       }
     }
@@ -271,6 +287,7 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
   std::uint64_t clock_id_ = 0;
   Duration clock_error_{};
   bool is_clock_wrong_ = false;
+  bool has_unstored_end_ = false;
   UnixTime next_pass_time_;
   UnixTime last_pass_wall_;
   UnixTime file_start_;

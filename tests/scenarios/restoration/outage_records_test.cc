@@ -101,6 +101,17 @@ TEST_F(OutageRecords, TimeBeforeAFailureThatOnlyWrongClocksDateIsUnknown) {
   EXPECT_GE(unknown_periods.at(0).start, cut_time - kMaxEvidenceAge);
 }
 
+TEST_F(OutageRecords, FirstUpdateAlreadyKeepsUnknownTimeOutOfTheOutage) {
+  start_diamond();
+  get_network().jump_wall_clock("a", 1min);
+  const UnixTime cut_time = get_time() + 1min;
+  cut_link("bd");
+  run_for(400ms);
+
+  EXPECT_GE(collect_outages("a").at(0).start, cut_time);
+  EXPECT_LE(unknown_periods.at(0).start, cut_time);
+}
+
 TEST_F(OutageRecords, ShortCutThatOnlyWrongClocksReportNamesItsLink) {
   start_diamond();
   get_network().jump_wall_clock("a", 1min);
@@ -190,6 +201,27 @@ TEST_F(OutageRecords, TimeOfAFailureThatASecondOneHidesIsUnknown) {
 
   const OutageUpdate outage = get_only_outage();
   EXPECT_LE(unknown_periods.at(0).start, first_cut_time);
+  EXPECT_EQ(unknown_periods.at(0).end, outage.start);
+}
+
+TEST_F(OutageRecords, TimeOfAFailureBetweenTwoRoutersThatHaveCrashedSinceIsUnknown) {
+  start_network(
+      {{"ab"}, {"bc"}, {"cd"}, {"be", 1000, 100}, {"ce", 1000, 100}, {"ae", 1000, 100}, {"de", 1000, 100}});
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  run_for(3s);
+  const UnixTime cut_time = get_time();
+  cut_link("bc", CutMode::kSilent);
+  run_for(350ms);
+  for (const char* router : {"b", "c"}) {
+    apply_action(KillRouterAction{router});
+  }
+  repair_link("bc");
+  for (const char* router : {"b", "c"}) {
+    apply_action(StartRouterAction{router});
+  }
+
+  const OutageUpdate outage = get_only_outage();
+  EXPECT_LE(unknown_periods.at(0).start, cut_time);
   EXPECT_EQ(unknown_periods.at(0).end, outage.start);
 }
 
@@ -318,6 +350,24 @@ TEST_F(OutageRecords, DeadRouterIsNamed) {
   apply_action(KillRouterAction{"b"});
 
   EXPECT_THAT(get_only_outage().routers, ElementsAre("b"));
+}
+
+TEST_F(OutageRecords, PauseThatOnlyTheHeadEndReportsCountsFromItsStart) {
+  start_network({{"ab"}});
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 100});
+  for (int count = 0; count < 10; ++count) {
+    run_for(1min + count * 20ms);
+    const UnixTime pause_time = get_time();
+    apply_action(PauseRouterAction{"a"});
+    run_for(300ms);
+    apply_action(KillRouterAction{"b"});
+    run_for(3s);
+    apply_action(ResumeRouterAction{"a"});
+    run_for(3s);
+    EXPECT_LE(collect_outages("a").back().start, pause_time);
+    apply_action(StartRouterAction{"b"});
+  }
+  run_for(1min);
 }
 
 TEST_F(OutageRecords, PausedHeadEndNamesItself) {
