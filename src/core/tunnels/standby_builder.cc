@@ -4,6 +4,7 @@ namespace pomona {
 namespace {
 
 constexpr Duration kMinBuildRetryInterval = std::chrono::seconds(1);
+constexpr Duration kMinUndrainRetryInterval = std::chrono::milliseconds(100);
 // No record announces that feedback has expired, so a build that fails soon after a change is repeated.
 constexpr Duration kFeedbackExpiryTime = std::chrono::seconds(2);
 
@@ -16,7 +17,10 @@ void StandbyBuilder::handle_graph_changes(const GraphChanges& changes) {
   if (changes.has_external_trigger() || changes.has_bandwidth_increase) {
     last_change_time_ = get_now();
     if (!awaiting_bandwidth_.empty()) {
-      retry_time_ = std::min(retry_time_, last_retry_time_ + kMinBuildRetryInterval);
+      // An undrain takes effect with the last router's record, and the attempt must precede its optional
+      // moves.
+      const Duration interval = changes.has_cleared_drain ? kMinUndrainRetryInterval : kMinBuildRetryInterval;
+      retry_time_ = std::min(retry_time_, last_retry_time_ + interval);
     }
   }
 }

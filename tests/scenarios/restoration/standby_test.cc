@@ -291,6 +291,26 @@ TEST_F(StandbyPath, DrainsMoveEitherPath) {
   }
 }
 
+// The two ends clear their drains one after the other, so the first attempt fails.
+TEST_F(StandbyPath, ReturnsBeforeTheOptionalMovesOfAnUndrain) {
+  start_network({{"ad"}, {"ab"}, {"bd"}, {.name = "bd2", .metric = 50, .admin_groups = {"slow"}}});
+  TunnelSpec spec = make_protected_spec(600);
+  spec.constraints.exclude_admin_groups = {"slow"};
+  set_drain({DrainKind::kLink, "bd"}, true);
+  wait_for_convergence();
+  ASSERT_TRUE(run_command("a", PutTunnel{.name = "t", .spec = spec, .restore = RestoreOptions()}));
+  add_tunnel("b/bulk", {.tail_end = "d", .bandwidth_mbps = 600});
+  run_for(10s);
+  ASSERT_EQ(get_paths(), "ad |");
+  ASSERT_THAT(get_path("b/bulk"), ElementsAre("bd2"));
+  for (const char* router : {"d", "b"}) {
+    ASSERT_TRUE(run_command(router, SetDrain{{DrainKind::kLink, "bd"}, false}));
+    run_for(100ms);
+  }
+  wait_for_convergence();
+  EXPECT_EQ(get_paths(), "ad | ab bd");
+}
+
 TEST_F(StandbyPath, CongestionAndACapacityChangeMoveEitherPath) {
   start_three_paths();
   add_tunnel("a/t", make_protected_spec(400));
