@@ -64,6 +64,26 @@ def test_undrain_waits_for_standby_paths(create_lab):
     assert lab.fetch("a", "tunnels/bank")["standby_path"]
 
 
+def test_return_to_paths_swaps_no_standby_on_a_drain(create_lab, tmp_path):
+    def add_tunnels(*names):
+        for name in names:
+            fields = {"protection": "standby"} if name == "bank" else {"max_hops": 1}
+            lab.add_tunnel("a", name, "d" if name == "bank" else "m", 60, **fields)
+
+    links = [make_link("a", "m", name=f"am{metric}", capacity_mbps=100, metric=metric) for metric in (10, 20)]
+    lab = create_lab(make_topology([*links, make_link("m", "d"), make_link("a", "d", metric=5)]))
+    add_tunnels("bank", "bulk")
+    lab.run("export", tmp_path / "backup")
+    lab.run("tunnel", "delete", "a/bulk")
+    lab.run("tunnel", "delete", "a/bank")
+    wait_until(lambda: all(link["reserved_mbps"] == 0 for link in lab.fetch("a", "links")["links"]))
+    add_tunnels("bulk", "bank")
+    lab.run("drain", "link", "m_d")
+    assert lab.fetch("a", "tunnels/bank")["standby_path"] == ["am20", "m_d"]
+    lab.run("apply", tmp_path / "backup", "--return-to-paths", expected_status=1)
+    assert lab.fetch("a", "tunnels/bank")["standby_path"] == ["am20", "m_d"]
+
+
 def test_drain_says_that_only_the_standby_stays(create_lab):
     lab = create_lab(make_topology([*make_ring()["links"], make_link("r0", "r2", capacity_mbps=4000)]))
     add_protected_tunnel(lab, 6000)

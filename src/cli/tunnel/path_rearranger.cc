@@ -84,7 +84,11 @@ std::vector<PathLayout> PathRearranger::list_layouts(TunnelIndex index) const {
 }
 
 bool PathRearranger::move_tunnel(TunnelIndex index, const PathLayout& layout) {
-  const bool is_swap = allows_swaps_ && tunnels_[index].goal->may_swap;
+  // A swap releases the standby path, and no new one may enter a drained element.
+  const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  const bool is_swap =
+      allows_swaps_ && tunnels_[index].goal->may_swap &&
+      (tunnel.standby_edges.empty() || model_.list_drained_edges(tunnel.list_held_edges()).empty());
   if (allows_swaps_ && !is_swap && !moving_tunnels_.empty()) {
     return false;
   }
