@@ -26,7 +26,8 @@ def test_pasted_spaces_are_skipped_in_a_table_but_kept_in_a_backup(ring, tmp_pat
     assert ring.fetch("r0", "tunnels/pasted")["customer"] == "Acme"
     ring.add_tunnel("r0", "saved", "r1", 1, description="text\u00a0")
     ring.run("export", tmp_path / "backup")
-    assert ring.run_json("apply", tmp_path / "backup")["unchanged"] == 2
+    for path in (tmp_path / "backup", tmp_path / "backup/tunnels.csv"):
+        assert ring.run_json("apply", path)["unchanged"] == 2
 
 
 def test_repeated_add_may_reorder_its_prefixes(ring):

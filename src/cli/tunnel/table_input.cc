@@ -3,12 +3,16 @@
 #include <fmt/core.h>
 
 #include "cli/common/cli_error.h"
+#include "formats/backup/backup.h"
 #include "formats/topology_import/names.h"
 #include "formats/units/quantities.h"
 
 namespace pomona {
 
 TunnelRequestTable read_input_table(const std::string& path, std::optional<char> decimal_mark) {
+  if (is_backup_table(path)) {
+    return require_value(read_tunnel_table(path));  // It keeps every character of a saved value.
+  }
   return require_value(
       read_tunnel_table(path, decimal_mark, make_valid_name).map_error([](std::string error) {
         if (error.find(kAmbiguousNumberError) != std::string::npos) {
