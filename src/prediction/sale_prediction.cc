@@ -90,8 +90,13 @@ std::optional<Sale> SalePredictor::place_sale(std::vector<TunnelView> views, boo
       return !path.empty() && !check_path(head_ends_.get_view(), query.get(), path);
     };
     const bool has_paths = is_admissible(edges) && (!request.is_protected() || is_admissible(standby_edges));
-    const bool is_placed = (has_paths && head_ends_.signal_paths(setup, edges, standby_edges, may_preempt)) ||
+    const auto signal_previewed_paths = [&](bool preempts) {
+      return has_paths && head_ends_.signal_paths(setup, edges, standby_edges, preempts);
+    };
+    // The preview of the reverse direction lacks the bandwidth that the victims of the first one release.
+    const bool is_placed = signal_previewed_paths(may_preempt && head_ends_.get_victims().empty()) ||
                            head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly) ||
+                           signal_previewed_paths(may_preempt) ||
                            (may_preempt && head_ends_.set_up_path(setup, level));
     if (!is_placed) {
       return std::nullopt;

@@ -154,6 +154,29 @@ TEST_F(Sales, ASaleNamesItsVictims) {
   EXPECT_TRUE(get_tunnel("a/small").is_up);
 }
 
+// "wide" holds ab from a, and bc from b. The reverse direction can preempt on ab, or use what "wide" has
+// left.
+TEST_F(Sales, TheReverseDirectionUsesWhatTheVictimsOfTheFirstRelease) {
+  start_network({{"ab"}, {"bc"}, {"ca"}});
+  add_tunnel("a/wide", {.tail_end = "c", .bandwidth_mbps = 700, .constraints = {.explicit_hops = {{"b"}}}});
+  add_tunnel("a/filler", {.tail_end = "c", .bandwidth_mbps = 700, .priority = 0});
+  add_tunnel("b/spared", {.tail_end = "a", .bandwidth_mbps = 700});
+  const ReportedNetwork state = read_network();
+  const std::vector<TunnelView> views{{.name = "sale",
+                                       .head_end = "a",
+                                       .spec = {.tail_end = "b", .bandwidth_mbps = 700, .priority = 1},
+                                       .path = {"ab"}},
+                                      {.name = "sale",
+                                       .head_end = "b",
+                                       .spec = {.tail_end = "a", .bandwidth_mbps = 700, .priority = 1},
+                                       .path = {"ab"}}};
+  SalePredictor predictor(state, std::array{TunnelName{"a", "sale"}, TunnelName{"b", "sale"}});
+
+  EXPECT_EQ(predictor.place_sale(views, true).value().victims.size(), 1);
+  add_tunnel("a/sale", views[0].spec);
+  EXPECT_THAT(get_tunnel_result(put_tunnel("b/sale", views[1].spec)).victims, IsEmpty());
+}
+
 // Five to eight routers with SRLGs, loads, four priorities, constraints, standbys and diverse pairs. A seed
 // determines the state, so each failure gets a network of its own.
 class SaleTrial : public Sales {
