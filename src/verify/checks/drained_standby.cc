@@ -20,6 +20,10 @@ struct RoutedTunnel {
   Path path;
   Path standby_path;
   std::vector<PartnerPath> partner_paths;
+
+  [[nodiscard]] bool holds_direction(DirectionIndex direction) const {
+    return std::ranges::count(path, direction) + std::ranges::count(standby_path, direction) > 0;
+  }
 };
 
 using FreeBandwidths = std::vector<Mbps>;  // By direction.
@@ -87,12 +91,18 @@ class DrainAnalysis {
     };
     return links_.is_up_at_both_ends(direction) &&
            std::ranges::none_of(tunnel.partner_paths, shares_partner_risk) &&
-           (free_mbps[direction] >= tunnel.view->spec.bandwidth_mbps ||
-            std::ranges::count(tunnel.path, direction) + std::ranges::count(tunnel.standby_path, direction) >
-                0);
+           (free_mbps[direction] >= tunnel.view->spec.bandwidth_mbps || tunnel.holds_direction(direction));
   }
 
-  // `direction` must be up at both ends.
+  // These two require that `direction` is up at both ends.
+  [[nodiscard]] bool admits_optional_move(const RoutedTunnel& tunnel, const FreeBandwidths& free_mbps,
+                                          DirectionIndex direction) const {
+    const LinkView& link = *links_.find_view(direction);
+    const Mbps reserved_mbps = link.reservable_mbps - free_mbps[direction] + tunnel.view->spec.bandwidth_mbps;
+    return !link.is_unstable && !links_.find_view(get_reverse_direction(direction))->is_unstable &&
+           graph_.compute_excess(direction, link.load_mbps + reserved_mbps) == 0;
+  }
+
   [[nodiscard]] bool is_drained(const RoutedTunnel& tunnel, DirectionIndex direction) const {
     const RouterIndex router = graph_.get_direction(direction).to;
     const auto& status = snapshot_[router].status;
@@ -116,7 +126,10 @@ class DrainAnalysis {
   // Returns the active path, followed by any standby path, to which an undrain would move `tunnel`. The
   // result is empty unless they are shorter than its present ones, and use a drained element.
   [[nodiscard]] Path find_return_paths(const RoutedTunnel& tunnel, const FreeBandwidths& free_mbps) const {
-    const auto is_usable = [&](DirectionIndex direction) { return has_room(tunnel, free_mbps, direction); };
+    const auto is_usable = [&](DirectionIndex direction) {
+      return has_room(tunnel, free_mbps, direction) &&
+             (tunnel.holds_direction(direction) || admits_optional_move(tunnel, free_mbps, direction));
+    };
     const auto is_shorter = [&](const Path& path, const Path& present_path) {
       return graph_.compute_metric(path) * 100 <
              graph_.compute_metric(present_path) * (100 - kMinGainPercent);
