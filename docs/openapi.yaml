@@ -635,7 +635,7 @@ paths:
     post:
       operationId: reloadConfiguration
       summary: Read the configuration file again, as on SIGHUP, and return the verdict
-      description: An invalid file gets 400. After any refusal, only the keys, tokens and certificate have changed.
+      description: An invalid file gets 400. After any refusal, only the keys, tokens and certificate have changed, and tunnels that moved for it return if they can.
       responses:
         "204": {description: The configuration is applied.}
         "409": {$ref: "#/components/responses/Refused"}
