@@ -193,7 +193,8 @@ def read_copied_time_us(lab):
 def record_copied_outage(lab):
     """Return the settled outage of a cut, once the replicas have it."""
     _, repair_time_us = cut_duct(lab)
-    wait_until(lambda: list_outages(lab, "r0/video") and read_copied_time_us(lab) > repair_time_us + 2_000_000)
+    settling_time_us = repair_time_us + 2_000_000
+    wait_until(lambda: list_outages(lab, "r0/video") and read_copied_time_us(lab) > settling_time_us)
     return list_outages(lab, "r0/video")
 
 

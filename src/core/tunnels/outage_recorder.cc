@@ -332,37 +332,45 @@ bool OutageRecorder::has_lost_all_links(RecordCache& records) const {
          });
 }
 
+TimePoint OutageRecorder::revise_outage(PendingOutage& outage, RecordCache& records) const {
+  OutageUpdate& update = outage.update;
+  update.is_settled = get_now() >= outage.detection_time + kOutageSettlingTime || update.is_withdrawn;
+  TimePoint unknown_start = kNever;
+  if (update.cause != ChangeCause::kStart) {
+    locate_failure(outage, records);
+    // A crash may make any update the last one.
+    if ((update.is_settled || !outage.is_suspected) && !update.is_withdrawn) {
+      unknown_start = split_unknown_time(outage, records);
+    }
+  } else if (update.is_settled && !update.end) {
+    // The crash may have lost the outage of a failure, or the head-end may have missed that failure.
+    add_down_links(outage, records, update);
+    update.follows_start = !update.links.empty();
+    update.cause = update.follows_start ? ChangeCause::kLinkFailure : update.cause;
+  }
+  // No report may match, and the link may be repaired before the outage is settled.
+  if (update.cause == ChangeCause::kLinkFailure && update.links.empty()) {
+    if (!outage.down_links || outage.down_links->links.empty()) {
+      outage.down_links = std::make_unique<OutageUpdate>();
+      add_down_links(outage, records, *outage.down_links);
+    }
+    if (update.is_settled) {
+      update.links = outage.down_links->links;
+      update.srlgs = outage.down_links->srlgs;
+    }
+  }
+  return unknown_start;
+}
+
 void OutageRecorder::append_update(std::uint64_t number, RecordCache& records, OutageBatch& batch) {
   PendingOutage& outage = outages_.at(number);
   OutageUpdate& update = outage.update;
   TimePoint unknown_start = kNever;
   if (!update.is_settled) {
-    update.is_settled = get_now() >= outage.detection_time + kOutageSettlingTime || update.is_withdrawn;
-    if (update.cause != ChangeCause::kStart) {
-      locate_failure(outage, records);
-      // A crash may make any update the last one.
-      const bool is_written = (update.is_settled || !outage.is_suspected) && !update.is_withdrawn;
-      unknown_start = is_written ? split_unknown_time(outage, records) : kNever;
-      if (const auto stored = std::exchange(outage.stored_unknown_start, std::nullopt)) {
-        const UnixTime start = correct_wall_time(stored->update, stored->time);
-        batch.unverified_periods.push_back({.name = update.name, .start = start, .end = start});
-      }
-    } else if (update.is_settled && !update.end) {
-      // The crash may have lost the outage of a failure, or the head-end may have missed that failure.
-      add_down_links(outage, records, update);
-      update.follows_start = !update.links.empty();
-      update.cause = update.follows_start ? ChangeCause::kLinkFailure : update.cause;
-    }
-    // No report may match, and the link may be repaired before the outage is settled.
-    if (update.cause == ChangeCause::kLinkFailure && update.links.empty()) {
-      if (!outage.down_links || outage.down_links->links.empty()) {
-        outage.down_links = std::make_unique<OutageUpdate>();
-        add_down_links(outage, records, *outage.down_links);
-      }
-      if (update.is_settled) {
-        update.links = outage.down_links->links;
-        update.srlgs = outage.down_links->srlgs;
-      }
+    unknown_start = revise_outage(outage, records);
+    if (const auto stored = std::exchange(outage.stored_unknown_start, std::nullopt)) {
+      const UnixTime start = correct_wall_time(stored->update, stored->time);
+      batch.unverified_periods.push_back({.name = update.name, .start = start, .end = start});
     }
   }
   if (update.end) {

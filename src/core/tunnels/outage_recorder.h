@@ -100,6 +100,8 @@ class OutageRecorder : HeadEndPart {
   [[nodiscard]] bool has_lost_all_links(RecordCache& records) const;
   // Returns what the wall clock, as it is now, would have shown at `time`, when it showed `wall`.
   [[nodiscard]] UnixTime correct_wall_time(UnixTime wall, TimePoint time) const;
+  // Applies what is now known to an outage that is not settled. Returns the result of split_unknown_time.
+  TimePoint revise_outage(PendingOutage& outage, RecordCache& records) const;
   void append_update(std::uint64_t number, RecordCache& records, OutageBatch& batch);
 
   absl::flat_hash_map<TunnelId, TrackedTunnel> tunnels_;

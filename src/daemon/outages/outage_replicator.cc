@@ -262,11 +262,13 @@ void OutageReplicator::send_patch(const std::string& name, Replica& replica, Tim
   wire::OutagePatch& patch = *request.mutable_patch();
   *patch.mutable_base() = encode_outage_position(*replica.position);
   auto commit = std::ranges::find(backlog_, *replica.position, &OutageCommit::base);
-  std::size_t byte_count = 0;
-  do {
+  for (std::size_t byte_count = 0; commit != backlog_.end(); ++commit) {
     byte_count += commit->patchset->size();
+    if (byte_count > replica.chunk_bytes && !patch.patchsets().empty()) {
+      break;
+    }
     patch.add_patchsets(*commit->patchset);
-  } while (++commit != backlog_.end() && byte_count + commit->patchset->size() <= replica.chunk_bytes);
+  }
   replica.next_request_time = commit == backlog_.end() ? now + kPatchInterval : now;
   send_request(name, replica, std::move(request), now);
 }

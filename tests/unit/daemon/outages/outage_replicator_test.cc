@@ -153,7 +153,8 @@ class OutageReplication : public testing::Test {
  private:
   static constexpr Duration kStep = 100ms;
 
-  OutageChannel make_channel(std::function<void(const std::string&, const std::string&)> deliver_frame) {
+  OutageChannel make_channel(
+      const std::function<void(const std::string&, const std::string&)>& deliver_frame) {
     return {[this, deliver_frame](const std::string& peer, const std::string& frame) {
               steps_.emplace_back([=] { deliver_frame(peer, frame); });
             },
