@@ -523,6 +523,7 @@ std::optional<DiverseSet> HeadEndModel::choose_diverse_set(const ModelSetup& set
       partner_query->add_credits(model_.get_tunnels()[swapped.front()]);
     }
     PartnerQuery result{partner_query->get()};
+    result.may_follow = swapped.empty();
     result.query.allows_drained = false;
     result.query.allows_credited_drained = !credits_swapped;
     result.query.excluded_edges = partner_exclusions[index];

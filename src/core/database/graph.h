@@ -150,6 +150,7 @@ class Graph {
   [[nodiscard]] std::string_view get_link_name(EdgeIndex edge) const;
   // The SRLGs that either end of the link lists.
   [[nodiscard]] std::span<const GroupId> get_srlgs(EdgeIndex edge) const;
+  [[nodiscard]] std::span<const GroupId> get_own_srlgs(EdgeIndex edge) const;
   // Whether the far end lists an SRLG that the owner of `edge` does not.
   [[nodiscard]] bool has_far_end_srlgs(EdgeIndex edge) const { return edge_labels_[edge].has_far_end_srlgs; }
   // The edges for which get_srlgs lists `srlg`, usable or not, in ascending order.
@@ -211,7 +212,6 @@ class Graph {
   void update_attributes(EdgeIndex edge, const AdvertisedLink& link);
   // Returns whether the edge's own SRLGs changed. It has then left the index, and needs add_to_srlg_index.
   bool update_labels(EdgeIndex edge, const LinkSettings& settings, NodeLabels& new_labels);
-  [[nodiscard]] std::span<const GroupId> get_own_srlgs(EdgeIndex edge) const;
   void add_to_srlg_index(EdgeIndex edge);
   void remove_from_srlg_index(EdgeIndex edge);
   void update_link_flags(EdgeIndex edge);

@@ -184,9 +184,9 @@ void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
     for (const Mbps gain_mbps : ledger->compute_claim_gains()) {
       link.add_claimed_mbps(static_cast<std::uint32_t>(gain_mbps));
     }
-    const std::uint64_t digest =
-        compute_edge_digest(edge) + links_digest + (is_adjacency_coming_up_(id) ? kComingUpDigestOffset : 0);
-    link.set_topology_digest(are_drains_known_ ? digest : kUnknownDrainsDigest);
+    link.set_topology_digest(are_drains_known_ ? compute_edge_digest(edge) + links_digest
+                                               : kUnknownDrainsDigest);
+    link.set_is_coming_up(is_adjacency_coming_up_(id));
   }
   sender_(RouterId{query.sender()}, payload);
 }
@@ -205,7 +205,9 @@ std::vector<EdgeIndex> LedgerQueries::handle_reply(const wire::LedgerReply& repl
     }
     entry->second.unanswered_since = kNever;
     LedgerReport& report = entry->second.report;
-    report = {.query_time = query_time, .topology_digest = link.topology_digest()};
+    report = {.query_time = query_time,
+              .topology_digest = link.topology_digest(),
+              .is_coming_up = link.is_coming_up()};
     std::ranges::transform(link.unreserved_mbps(), report.unreserved_mbps.begin(),
                            [](Mbps unreserved_mbps) { return std::min(unreserved_mbps, kMaxMbps); });
     std::ranges::copy(link.claimed_mbps(), report.claimed_mbps.begin());

@@ -19,8 +19,6 @@ class DatagramPayload;
 }  // namespace wire
 
 inline constexpr std::uint64_t kUnknownDrainsDigest = 0;
-// An owner adds this to the digest of a link that works, but that damping still holds down.
-inline constexpr std::uint64_t kComingUpDigestOffset = 1;
 
 // What the owner of an edge has replied.
 struct LedgerReport {
@@ -29,6 +27,7 @@ struct LedgerReport {
   std::array<Mbps, kPriorityCount>
       claimed_mbps{};  // The most that the end of all preemptions in progress could make available.
   std::uint64_t topology_digest = 0;
+  bool is_coming_up = false;  // The link works, but damping still holds it down.
 };
 
 class LedgerQueries {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "core/datagram/datagram_forwarder.h"
 #include "core/paths/best_values.h"
@@ -56,13 +57,14 @@ TopologyPoll::TopologyPoll(Context& context, RouterId own_id, const Graph& graph
   });
   datagrams.add_handler(Payload::kPollReply, [this](const Payload& payload, auto&& /*bytes*/) {
     const wire::PollReply& reply = payload.poll_reply();
-    handle_reply(reply.poll_id(),
-                 {reply.digest(), reply.boundary_digest(), reply.record_digest(), reply.record_count()});
+    handle_reply(reply.poll_id(), {reply.digest(), reply.boundary_digest(), reply.record_digest(),
+                                   reply.record_count(), reply.group_digest()});
   });
   datagrams.add_handler(Payload::kPollResult, [this](const Payload& payload, auto&& /*bytes*/) {
     const wire::PollResult& result = payload.poll_result();
     handle_result(TimePoint(Duration(static_cast<Duration::rep>(result.request_time_us()))),
-                  {result.digest(), result.boundary_digest(), result.record_digest(), result.record_count()});
+                  {result.digest(), result.boundary_digest(), result.record_digest(), result.record_count(),
+                   result.group_digest()});
   });
 }
 
@@ -117,16 +119,34 @@ bool TopologyPoll::is_partition_confirmed(TimePoint since) {
 }
 
 bool TopologyPoll::are_records_confirmed(TimePoint since) {
-  if (!is_confirmed(since)) {
-    return false;
-  }
+  return is_confirmed(since) && has_sum(result_digests_.records, &TopologyPoll::hash_record);
+}
+
+bool TopologyPoll::are_groups_confirmed(TimePoint since) {
+  return is_partition_confirmed(since) && has_sum(result_digests_.groups, &TopologyPoll::hash_groups);
+}
+
+bool TopologyPoll::has_sum(std::uint64_t digest, std::uint64_t (TopologyPoll::*hash)(RouterId) const) {
   const Partition& partition = get_partition();
-  std::uint64_t digest = hash_record(own_id_);
+  std::uint64_t sum = (this->*hash)(own_id_);
   for (NodeIndex node = 0; node < partition.tree_edges.size(); ++node) {
-    digest += partition.tree_edges[node] != kNoEdge ? hash_record(graph_.get_node(node).id) : 0;
+    sum += partition.tree_edges[node] != kNoEdge ? (this->*hash)(graph_.get_node(node).id) : 0;
   }
   context_.budget.charge(partition.router_count * kNodeVisitUnits);
-  return result_digests_.record_count < partition.router_count || result_digests_.records == digest;
+  return result_digests_.record_count < partition.router_count || digest == sum;
+}
+
+std::uint64_t TopologyPoll::hash_groups(RouterId router) const {
+  std::uint64_t digest = 0;
+  for (const EdgeIndex edge : graph_.get_node(graph_.find_node(router)).out_edges) {
+    for (const GroupId srlg : graph_.get_own_srlgs(edge)) {
+      digest += to_integer(srlg);
+    }
+    for (const GroupId group : graph_.get_admin_groups(edge)) {
+      digest += std::rotl(to_integer(group), 1);
+    }
+  }
+  return digest;
 }
 
 std::uint64_t TopologyPoll::hash_record(RouterId router) const {
@@ -230,8 +250,8 @@ void TopologyPoll::handle_query(const wire::PollQuery& query, Requests requests)
     link_sum += to_integer(link);
     boundary_digest ^= to_integer(link);
   }
-  handle_reply(query.poll_id(),
-               {hash_router_links(own_id_, link_sum), boundary_digest, hash_record(own_id_), 1});
+  handle_reply(query.poll_id(), {hash_router_links(own_id_, link_sum), boundary_digest, hash_record(own_id_),
+                                 1, hash_groups(own_id_)});
 }
 
 void TopologyPoll::handle_reply(std::uint64_t poll_id, Digests digests) {
@@ -243,6 +263,7 @@ void TopologyPoll::handle_reply(std::uint64_t poll_id, Digests digests) {
   entry->second.digests.boundary ^= digests.boundary;
   entry->second.digests.records += digests.records;
   entry->second.digests.record_count += digests.record_count;
+  entry->second.digests.groups += digests.groups;
   if (--entry->second.pending_reply_count > 0) {
     return;
   }
@@ -254,6 +275,7 @@ void TopologyPoll::handle_reply(std::uint64_t poll_id, Digests digests) {
     payload.mutable_poll_reply()->set_boundary_digest(poll.digests.boundary);
     payload.mutable_poll_reply()->set_record_digest(poll.digests.records);
     payload.mutable_poll_reply()->set_record_count(poll.digests.record_count);
+    payload.mutable_poll_reply()->set_group_digest(poll.digests.groups);
     datagrams_.send_payload({&poll.parent_link, 1}, payload);
   }
   // The tree has a route to each head-end, so thousands of results need no search.
@@ -271,6 +293,7 @@ void TopologyPoll::handle_reply(std::uint64_t poll_id, Digests digests) {
       payload.mutable_poll_result()->set_boundary_digest(poll.digests.boundary);
       payload.mutable_poll_result()->set_record_digest(poll.digests.records);
       payload.mutable_poll_result()->set_record_count(poll.digests.record_count);
+      payload.mutable_poll_result()->set_group_digest(poll.digests.groups);
       datagrams_.send_payload(route, payload);
     }
   }

@@ -42,6 +42,9 @@ class TopologyPoll {
   // Whether is_confirmed(), and the database has the topology record that each polled router had. A poll
   // through a router of release 0.3.0 compares no records. It hashes every record.
   [[nodiscard]] bool are_records_confirmed(TimePoint since);
+  // The same for is_partition_confirmed() and only the groups in those records, which no link's state
+  // changes.
+  [[nodiscard]] bool are_groups_confirmed(TimePoint since);
   // False if `router_count` is small, and a poll would cost or take more than queries, or polls keep failing.
   [[nodiscard]] bool can_replace_queries(std::size_t router_count);
   // The number of routers that this one reaches.
@@ -67,6 +70,7 @@ class TopologyPoll {
     std::uint64_t boundary = 0;
     std::uint64_t records = 0;
     std::uint32_t record_count = 0;
+    std::uint64_t groups = 0;
   };
 
   // The routers that this one reaches, as the database shows them.
@@ -94,6 +98,9 @@ class TopologyPoll {
 
   [[nodiscard]] const Partition& get_partition();
   [[nodiscard]] std::uint64_t hash_record(RouterId router) const;
+  [[nodiscard]] std::uint64_t hash_groups(RouterId router) const;
+  // Whether the result has the sum of `hash` over the routers that this one reaches, or lacks such sums.
+  [[nodiscard]] bool has_sum(std::uint64_t digest, std::uint64_t (TopologyPoll::*hash)(RouterId) const);
   void handle_query(const wire::PollQuery& query, Requests requests = {});
   void handle_reply(std::uint64_t poll_id, Digests digests);
   void handle_result(TimePoint request_time, Digests digests);

@@ -13,7 +13,7 @@
 namespace pomona {
 namespace {
 
-constexpr std::size_t kMaxBranchCount = 128;
+constexpr std::size_t kMaxBranchCount = 1024;
 // The cost of making the query of each partner after the first.
 constexpr std::uint64_t kPartnerEffort = 100;
 // Stands for the first path among the partner indexes.
@@ -133,7 +133,11 @@ class DiverseSetSearch {
         path = find_path(kFirstIndex, first, present_paths_.size() > 1 ? &shared_links : nullptr);
       }
       if (path && place_partners(path->edges)) {
-        return DiverseSet{std::move(*path), {new_paths_.begin(), new_paths_.end()}};
+        DiverseSet set{std::move(*path), {new_paths_.begin(), new_paths_.end()}, followers_.size()};
+        std::ranges::stable_partition(set.partner_paths, [this](const auto& entry) {
+          return !std::ranges::binary_search(followers_, entry.first);
+        });
+        return set;
       }
     }
     if (!branches_.empty() || get_remaining_effort() == 0) {
@@ -194,6 +198,8 @@ class DiverseSetSearch {
     new_paths_.clear();
     edge_uses_.clear();
     own_paths_.clear();
+    followers_.clear();
+    released_mbps_.clear();
     add_own_path(kFirstIndex, first_path);
     for (std::size_t index = 0; index < present_paths_.size(); ++index) {
       charge_effort(present_paths_[index].size());
@@ -205,22 +211,62 @@ class DiverseSetSearch {
         });
       };
       if ((present_paths_[index].empty() || std::ranges::any_of(present_paths_[index], is_shared)) &&
-          !place_partner(index)) {
+          !place_partner(index, /*is_follower=*/false)) {
         return false;
       }
       if (index == 0 && has_standby_) {
         add_own_path(index, new_paths_.at(index).edges);
       }
     }
-    return true;
+    return std::ranges::all_of(
+        followers_, [this](std::size_t index) { return place_partner(index, /*is_follower=*/true); });
   }
 
-  bool place_partner(std::size_t index) {
+  // Whether `query` lacks bandwidth on the present path of another partner.
+  bool lacks_partner_bandwidth(const PathQuery& query) {
+    const EdgeFilter filter(view_, query);
+    return std::ranges::any_of(present_paths_, [&](std::span<const EdgeIndex> path) {
+      charge_effort(kEdgeEffort * path.size());
+      return std::ranges::any_of(path, [&](EdgeIndex edge) {
+        return filter.assess_edge(edge).rejection == ReasonCode::kInsufficientBandwidth;
+      });
+    });
+  }
+
+  // Returns the credits of `query`, together with what the partners that move first release.
+  [[nodiscard]] std::vector<Credit> add_released_credits(const PathQuery& query) const {
+    std::vector<Credit> credits(query.credits.begin(), query.credits.end());
+    for (const auto& [edge, bandwidth_mbps] : released_mbps_) {
+      if (!is_drained(graph_, graph_.get_edge(edge), query.destination)) {
+        credits.push_back({edge, bandwidth_mbps, query.priority});
+      }
+    }
+    return credits;
+  }
+
+  // In each new branch, a partner that moves also leaves an edge on which `follower_query` lacks bandwidth.
+  void add_release_branches(const PathQuery& follower_query) {
+    const EdgeFilter filter(view_, follower_query);
+    for (const auto& [index, path] : new_paths_) {
+      for (const EdgeIndex edge : path.edges) {
+        if (std::ranges::count(present_paths_[index], edge) > 0 &&
+            filter.assess_edge(edge).rejection == ReasonCode::kInsufficientBandwidth) {
+          add_branches({}, index, {.edges = {edge}});
+        }
+      }
+    }
+  }
+
+  // A partner without a path becomes a follower if other moves may give it one.
+  bool place_partner(std::size_t index, bool is_follower) {
     charge_effort(new_paths_.empty() ? 0 : kPartnerEffort + edge_uses_.size());
     if (get_remaining_effort() == 0) {
       return false;
     }
-    const PartnerQuery partner = make_query_(index);
+    PartnerQuery partner = make_query_(index);
+    const std::vector<Credit> credits =
+        is_follower ? add_released_credits(partner.query) : std::vector<Credit>();
+    partner.query.credits = is_follower ? credits : partner.query.credits;
     // The paths from which this one must be diverse, and the edges that the other new paths have filled.
     std::vector<std::pair<std::size_t, Risks>> obstacles;
     obstacles.reserve(own_paths_.size() + partner.diverse_indexes.size());
@@ -242,6 +288,13 @@ class DiverseSetSearch {
     append_risks(discouraged, collect_risks(graph_, full_edges).links, {});
     const RiskSet discouraged_set(discouraged);
     std::optional<Path> path = find_path(index, partner.query, &discouraged_set);
+    if (!path && partner.may_follow && !is_follower && lacks_partner_bandwidth(partner.query)) {
+      followers_.push_back(index);
+      return true;
+    }
+    if (!path && is_follower) {
+      add_release_branches(partner.query);
+    }
     if (!path) {
       // The partner can only stay. With no other partner to move, the caller has tried that.
       if (present_paths_.size() > 1 && !present_paths_[index].empty()) {
@@ -268,6 +321,11 @@ class DiverseSetSearch {
       if (std::ranges::count(present_paths_[index], edge) == 0) {
         edge_uses_[edge].added_mbps += partner.query.bandwidth_mbps;
         edge_uses_[edge].indexes.push_back(index);
+      }
+    }
+    for (const EdgeIndex edge : present_paths_[index]) {
+      if (!is_follower && std::ranges::count(path->edges, edge) == 0) {
+        released_mbps_[edge] += partner.query.bandwidth_mbps;
       }
     }
     new_paths_.emplace(index, std::move(*path));
@@ -314,6 +372,8 @@ class DiverseSetSearch {
   std::vector<OwnPath> own_paths_;
   absl::btree_map<std::size_t, Path> new_paths_;
   absl::btree_map<EdgeIndex, EdgeUse> edge_uses_;
+  std::vector<std::size_t> followers_;              // In ascending order.
+  absl::btree_map<EdgeIndex, Mbps> released_mbps_;  // By the other partners that move.
 };
 
 }  // namespace

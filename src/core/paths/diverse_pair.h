@@ -33,12 +33,14 @@ struct PartnerQuery {
   std::vector<std::size_t>
       diverse_indexes;  // The other partners from whose new paths its own must be diverse.
   std::vector<std::size_t> node_diverse_indexes;  // Those of them with which it may share no transit router.
+  bool may_follow = false;  // It may move after other partners, onto the bandwidth that they release.
 };
 
 struct DiverseSet {
   Path first;
   std::vector<std::pair<std::size_t, Path>> partner_paths;  // By partner index, for the partners that move.
-  std::optional<Path> standby;                              // Of the same tunnel as `first`.
+  std::size_t follower_count = 0;  // The last of `partner_paths`, which fit only once the others have moved.
+  std::optional<Path> standby;     // Of the same tunnel as `first`.
 };
 
 // The same for any number of partners. Returns a path for `first`, and a new path for each partner whose

@@ -22,10 +22,10 @@ void GroupCatalog::handle_graph_changes(const GraphChanges& changes) {
 }
 
 void GroupCatalog::run_due_work() {
-  // At once, since any later record makes the result differ from the database.
+  // At once, since the reachable routers may change.
   if (TopologyPoll& poll = ted_.get_topology_poll(); has_unchecked_result()) {
     awaited_result_count_ = UINT64_MAX;
-    if (poll.are_records_confirmed(poll.get_result_request_time())) {
+    if (poll.are_groups_confirmed(poll.get_result_request_time())) {
       confirmed_time_ = poll.get_result_request_time();
     }
   }
@@ -70,7 +70,7 @@ std::optional<CommandError> GroupCatalog::find_exclusion_error(const Constraints
   return std::nullopt;
 }
 
-// A poll through a router of release 0.3.0 compares no records, so the usual lag of the TED must pass too.
+// A poll through a router of release 0.3.0 compares no groups, so the usual lag of the TED must pass too.
 bool GroupCatalog::must_await_records(const CommandError& error, TimePoint arrival_time) {
   if (error.code == ErrorCode::kInvalidRequest && confirmed_time_ < arrival_time) {
     TopologyPoll& poll = ted_.get_topology_poll();

@@ -59,7 +59,7 @@ class GroupCatalog {
   // Copies from the records of unreachable routers, which age out.
   absl::flat_hash_map<RouterId, Groups> unreachable_groups_;
   TimePoint copy_time_ = kNever;
-  TimePoint confirmed_time_ = TimePoint::min();      // The database has had the records of this time.
+  TimePoint confirmed_time_ = TimePoint::min();      // The database has had the groups of this time.
   std::uint64_t awaited_result_count_ = UINT64_MAX;  // Of the poll, while a command waits for it.
 };
 

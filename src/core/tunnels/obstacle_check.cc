@@ -21,16 +21,16 @@ bool has_unknown_drains(const TeDatabase& ted, EdgeIndex edge, TimePoint since) 
   return report != nullptr && report->topology_digest == kUnknownDrainsDigest;
 }
 
-bool is_topology_confirmed(const LedgerQueries& queries, const Setup& setup, EdgeIndex edge,
-                           TimePoint since) {
+bool is_topology_confirmed(const LedgerQueries& queries, EdgeIndex edge, TimePoint since) {
   const LedgerReport* report = queries.find_report(edge, since);
-  if (report == nullptr) {
-    return false;
-  }
-  const std::uint64_t offset = report->topology_digest - queries.compute_topology_digest(edge);
-  return offset == 0 ||
-         (offset == kComingUpDigestOffset &&
-          report->query_time >= std::min(setup.arrival_time, setup.started) + kMaxComingUpTime);
+  return report != nullptr && report->topology_digest == queries.compute_topology_digest(edge);
+}
+
+// Whether only damping holds `edge` down, which may have worked since the arrival of `setup`.
+bool is_coming_up(const LedgerQueries& queries, const Setup& setup, EdgeIndex edge) {
+  const LedgerReport* report = queries.find_report(edge, setup.round.confirmation_start);
+  return report != nullptr && report->is_coming_up &&
+         report->query_time < std::min(setup.arrival_time, setup.started) + kMaxComingUpTime;
 }
 
 bool needs_poll(TopologyPoll& poll, std::size_t router_count) {
@@ -77,7 +77,7 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
   const Priority priority = query.level == AdmissionLevel::kPreempt ? query.priority : kLowestPriority;
 
   const auto has_confirmed_topology = [&](EdgeIndex edge, TimePoint time) {
-    return is_topology_confirmed(queries, setup, edge, time) ||
+    return is_topology_confirmed(queries, edge, time) ||
            (accepts_unknown_drains && has_unknown_drains(ted, edge, time));
   };
   const auto has_confirmed_shortage = [&](EdgeIndex edge) {
@@ -115,7 +115,7 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
   for (const EdgeIndex edge : obstacles) {
     const std::optional<ReasonCode> rejection = filter.assess_edge(edge).rejection;
     if ((rejection == ReasonCode::kInsufficientBandwidth && !has_confirmed_shortage(edge)) ||
-        (is_refusal && !has_confirmed_topology(edge, since))) {
+        (is_refusal && (!has_confirmed_topology(edge, since) || is_coming_up(queries, setup, edge)))) {
       edges.push_back(edge);
     }
     // The far end may be the one that has the drain, or that lists the SRLG.
@@ -137,6 +137,31 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
   return edges;
 }
 
+// For an unreachable tail-end: returns the unstable links to unreachable routers that may be about to return.
+std::vector<EdgeIndex> check_unstable_boundary(TeDatabase& ted, const PathQuery& query, const Setup& setup) {
+  const LedgerQueries& queries = ted.get_ledger_queries();
+  const TimePoint since = setup.round.confirmation_start;
+  std::optional<std::vector<EdgeIndex>> obstacles;
+  std::vector<EdgeIndex> edges = ted.get_topology_poll().list_unstable_down_edges();
+  std::erase_if(edges, [&](EdgeIndex edge) {
+    if (ted.get_finder().is_reachable(ted.get_graph().get_edge(edge).to)) {
+      return true;
+    }
+    if (!is_coming_up(queries, setup, edge) &&
+        (is_topology_confirmed(queries, edge, since) || has_unknown_drains(ted, edge, since))) {
+      return true;
+    }
+    if (queries.find_report(edge, since) == nullptr) {
+      return false;
+    }
+    if (!obstacles) {
+      obstacles = find_obstacles(ted, query, /*needs_down_links=*/true);
+    }
+    return std::ranges::count(*obstacles, edge) == 0;
+  });
+  return edges;
+}
+
 }  // namespace
 
 std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQuery& query,
@@ -146,12 +171,7 @@ std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQue
   if (TopologyPoll& poll = ted.get_topology_poll(); query_reason == LedgerQueryReason::kRefusal &&
                                                     !ted.get_finder().is_reachable(query.destination) &&
                                                     needs_poll(poll, poll.get_router_count())) {
-    std::vector<EdgeIndex> edges = poll.list_unstable_down_edges();
-    std::erase_if(edges, [&](EdgeIndex edge) {
-      return ted.get_finder().is_reachable(ted.get_graph().get_edge(edge).to) ||
-             is_topology_confirmed(ted.get_ledger_queries(), setup, edge, since) ||
-             has_unknown_drains(ted, edge, since);
-    });
+    std::vector<EdgeIndex> edges = check_unstable_boundary(ted, query, setup);
     if (!poll.is_partition_confirmed(setup.started)) {
       edges.push_back(kPolledEdges);
     }
@@ -167,6 +187,14 @@ std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQue
     return check_obstacles(ted, undrained, query_reason, setup, true);
   }
   return edges;
+}
+
+void prefetch_poll(TeDatabase& ted, const Setup& setup) {
+  if (TopologyPoll& poll = ted.get_topology_poll();
+      !ted.get_finder().is_reachable(ted.get_graph().find_node(setup.demand->tail_end)) &&
+      needs_poll(poll, poll.get_router_count()) && !poll.is_partition_confirmed(setup.started)) {
+    poll.request_poll(setup.started);
+  }
 }
 
 std::vector<EdgeIndex> list_unconfirmed_free_bandwidth(TeDatabase& ted, std::span<const EdgeIndex> path,

@@ -25,6 +25,10 @@ inline constexpr EdgeIndex kPolledEdges = kNoEdge;
 std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQuery& query,
                                                   LedgerQueryReason query_reason, const Setup& setup);
 
+// For a request that waits for a path. If its tail-end is unreachable, the poll for its refusal starts now,
+// since one across late routers takes seconds.
+void prefetch_poll(TeDatabase& ted, const Setup& setup);
+
 // Returns the edges of `path` whose owners have not confirmed the free bandwidth that the TED shows.
 std::vector<EdgeIndex> list_unconfirmed_free_bandwidth(TeDatabase& ted, std::span<const EdgeIndex> path,
                                                        TimePoint since);

@@ -197,9 +197,9 @@ Selection PathSelector::select_partner_moves(const Setup& setup, SearchCursor cu
   std::optional<DiverseSet> set =
       swaps ? search_swap(setup, query, ids) : search_diverse_set(setup, query, ids);
   // A victim could take a partner's new route, so the partners also move before a preemption.
-  const PartnerOrder order = swaps              ? PartnerOrder::kSwap
-                             : !set || preempts ? PartnerOrder::kBeforePath
-                                                : PartnerOrder::kAfterResv;
+  const PartnerOrder order = swaps                                         ? PartnerOrder::kSwap
+                             : !set || preempts || set->follower_count > 0 ? PartnerOrder::kBeforePath
+                                                                           : PartnerOrder::kAfterResv;
   // A request displaces its partners only once. Any other setup waits until the TED shows the last time.
   if (order == PartnerOrder::kBeforePath && setup.displacement_time != kNever &&
       (setup.is_request() || get_now() < get_next_displacement_time(setup))) {
@@ -218,6 +218,8 @@ Selection PathSelector::select_partner_moves(const Setup& setup, SearchCursor cu
     return next_cursor;
   }
   SelectedPath path = make_selected(setup, std::move(set->first.edges), query.level);
+  // The next selection moves the followers.
+  set->partner_paths.resize(set->partner_paths.size() - set->follower_count);
   for (const auto& [index, partner_path] : set->partner_paths) {
     path.partner_moves.push_back({ids[index], ted_.make_route(partner_path.edges)});
   }
@@ -274,31 +276,33 @@ std::vector<TunnelId> PathSelector::list_movable_partners(const Setup& setup) co
 
 std::optional<DiverseSet> PathSelector::search_diverse_set(const Setup& setup, const PathQuery& query,
                                                            std::span<const TunnelId> partners) const {
-  return search_partner_paths(setup, query, partners, [this](Tunnel& partner, TunnelQuery& partner_query) {
-    partner_query.exclude_risks(diversity_.get_partner_risks(partner));
-  });
+  return search_partner_paths(setup, query, partners, /*may_follow=*/true,
+                              [this](Tunnel& partner, TunnelQuery& partner_query) {
+                                partner_query.exclude_risks(diversity_.get_partner_risks(partner));
+                              });
 }
 
 std::optional<DiverseSet> PathSelector::search_swap(const Setup& setup, const PathQuery& query,
                                                     std::span<const TunnelId> partners,
                                                     std::span<const Credit> credits) const {
   absl::flat_hash_map<TunnelId, Risks> risks;  // A partner may have thousands of partners itself.
-  return search_partner_paths(setup, query, partners, [&](const Tunnel& partner, TunnelQuery& partner_query) {
-    if (const auto [entry, is_new] = risks.try_emplace(partner.id); is_new) {
-      partner_query.add_diversity({&setup.tunnel->id, 1});
-      entry->second = partner_query.get_risks();
-    } else {
-      partner_query.exclude_risks(entry->second);
-    }
-    for (const Credit& credit : credits) {
-      partner_query.add_credit(credit);
-      partner_query.allows_credited_drained = false;
-    }
-  });
+  return search_partner_paths(setup, query, partners, /*may_follow=*/false,
+                              [&](const Tunnel& partner, TunnelQuery& partner_query) {
+                                if (const auto [entry, is_new] = risks.try_emplace(partner.id); is_new) {
+                                  partner_query.add_diversity({&setup.tunnel->id, 1});
+                                  entry->second = partner_query.get_risks();
+                                } else {
+                                  partner_query.exclude_risks(entry->second);
+                                }
+                                for (const Credit& credit : credits) {
+                                  partner_query.add_credit(credit);
+                                  partner_query.allows_credited_drained = false;
+                                }
+                              });
 }
 
 std::optional<DiverseSet> PathSelector::search_partner_paths(
-    const Setup& setup, const PathQuery& query, std::span<const TunnelId> partners,
+    const Setup& setup, const PathQuery& query, std::span<const TunnelId> partners, bool may_follow,
     const std::function<void(Tunnel&, TunnelQuery&)>& complete_query) const {
   std::vector<std::span<const EdgeIndex>> present_paths(partners.size());
   std::ranges::transform(partners, present_paths.begin(), [this](TunnelId id) {
@@ -315,7 +319,7 @@ std::optional<DiverseSet> PathSelector::search_partner_paths(
         Tunnel& partner = *table_.find(partners[index]);
         complete_query(
             partner, partner_query.emplace(static_cast<const HeadEndPart&>(*this), partner, *partner.saved));
-        PartnerQuery result{*partner_query};
+        PartnerQuery result{.query = *partner_query, .may_follow = may_follow};
         for (const Tunnel* other :
              partners.size() > 1 ? table_.find_partners(partner.id) : std::vector<Tunnel*>()) {
           if (const auto match = std::ranges::equal_range(partners, other->id); !match.empty()) {
@@ -405,11 +409,10 @@ SelectedPath PathSelector::make_selected(const Setup& setup, EdgeList edges, Adm
       is_racing(setup, ted_) || (setup.round.failure_count > 0 && setup.preempt_from <= get_now());
   // A detour may break a constraint that only the head-end knows. That costs the attempt, as its refusal
   // would.
-  const bool allows_detours =
-      ((use == DetourUse::kDetour && !is_head_end_routed) ||
-       (use == DetourUse::kLateRetry && is_late_retry && !setup.demand->is_protected())) &&
-      settings_.restoration.detours && admission == ReserveMode::kUnreservedOnly &&
-      (setup.search_from == TimePoint::min() || ted_.has_contention());
+  const bool allows_detours = ((use == DetourUse::kDetour && !is_head_end_routed) ||
+                               (use == DetourUse::kLateRetry && is_late_retry)) &&
+                              settings_.restoration.detours && admission == ReserveMode::kUnreservedOnly &&
+                              (setup.search_from == TimePoint::min() || ted_.has_contention());
   return {std::move(edges), admission, is_head_end_routed, allows_detours ? kDetourBudget : 0};
 }
 

@@ -148,7 +148,7 @@ class PathSelector : HeadEndPart {
                                                       std::span<const TunnelId> partners,
                                                       std::span<const Credit> credits = {}) const;
   [[nodiscard]] std::optional<DiverseSet> search_partner_paths(
-      const Setup& setup, const PathQuery& query, std::span<const TunnelId> partners,
+      const Setup& setup, const PathQuery& query, std::span<const TunnelId> partners, bool may_follow,
       const std::function<void(Tunnel&, TunnelQuery&)>& complete_query) const;
   [[nodiscard]] std::vector<Credit> make_holder_credits(const Setup& setup,
                                                         std::span<const TunnelId> partners) const;

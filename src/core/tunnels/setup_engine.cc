@@ -120,9 +120,12 @@ std::optional<SetupResult> SetupEngine::handle_resv(Setup& setup, ResvMessage re
 // the LSP is reserved, so a request that is refused has moved no partner.
 std::optional<SetupResult> SetupEngine::check_reserved_lsp(Setup& setup) {
   const auto is_permitted = [&](std::span<const TunnelId> ignored) {
-    return std::ranges::all_of(SetupSignaler::list_lsps(setup), [&](const Lsp* lsp) {
-      return selector_.is_permitted(*setup.tunnel, *lsp, ignored);
-    });
+    const auto lsps = SetupSignaler::list_lsps(setup);
+    // A detour may have led one LSP of a pair onto the path of the other.
+    return (lsps.size() == 1 || assess_diversity(ted_.get_graph(), lsps.front()->edges, lsps.back()->edges) ==
+                                    Diversity::kNode) &&
+           std::ranges::all_of(
+               lsps, [&](const Lsp* lsp) { return selector_.is_permitted(*setup.tunnel, *lsp, ignored); });
   };
   if (is_permitted({})) {
     if (!setup.swap_lsp) {
@@ -307,6 +310,7 @@ std::optional<SetupResult> SetupEngine::handle_search_failure(Setup& setup) {
     case FailureAction::kRefuse:
     case FailureAction::kSave:
       if (get_now() < end && !selector_.can_never_fit(setup)) {
+        prefetch_poll(ted_, setup);
         block_setup(setup, end);
       } else {
         is_waiting = await_ledger_reports(setup, LedgerQueryReason::kRefusal);
@@ -351,6 +355,14 @@ bool SetupEngine::await_busy_partners(Setup& setup) {
   if (end <= get_now() || std::ranges::none_of(table_.find_partners(setup.tunnel->id), may_change_path) ||
       !selector_.can_fit_without_partners(setup)) {
     return false;
+  }
+  // An attempt that breaks the diversity too would be repeated only after its round trip.
+  for (const Tunnel* partner : table_.find_partners(setup.tunnel->id)) {
+    if (Setup* change = partner->change.get(); change != nullptr && change->is_in<setup_state::Signaling>() &&
+                                               change->partner_moves.empty() &&
+                                               !selector_.is_permitted(*partner, *change->lsp)) {
+      retry_setup(*change);
+    }
   }
   diversity_.watch_partners(setup, may_change_path);
   queue_.set_state(setup, setup_state::AwaitingPartner{}, end);

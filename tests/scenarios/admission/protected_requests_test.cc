@@ -161,5 +161,25 @@ TEST_F(ProtectedRequest, KeepsItsTrafficOffACongestedLink) {
   EXPECT_THAT(get_path("a/t"), ElementsAre("ab", "bz"));
 }
 
+// Proving that no three diverse paths exist takes several hundred branches, but little effort. Each entry has
+// the name of a link, and the numbers of its SRLGs.
+TEST_F(ProtectedRequest, GetsAVerdictAmongManyOverlappingSrlgs) {
+  std::vector<ScenarioLink> links;
+  for (const std::string_view text :
+       {"ba1 04", "za1 23", "da1 02", "ad2 013", "ab2 0", "bc1 0", "be1 124", "zb1 134", "zb2 ", "cd1 4",
+        "zc1 4", "dc2 04", "de1 3", "zd1 0123", "ez1 "}) {
+    ScenarioLink& link = links.emplace_back(ScenarioLink{std::string(text.substr(0, 3))});
+    for (const char srlg : text.substr(4)) {
+      link.srlgs.push_back({'s', srlg});
+    }
+  }
+  start_network(links);
+  add_tunnel("b/partner", {.tail_end = "z", .bandwidth_mbps = 100});
+  TunnelSpec spec = make_spec(100);
+  spec.constraints.diverse_from = "partner";
+
+  EXPECT_EQ(get_outcome(put_tunnel("b/t", spec)), "refused: diversity");
+}
+
 }  // namespace
 }  // namespace pomona

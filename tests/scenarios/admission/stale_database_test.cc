@@ -392,6 +392,27 @@ TEST_F(UnknownGroup, IsInvalidOnlyOnceEveryRouterHasConfirmedItsRecord) {
   drop_datagrams_of("");
 }
 
+// The record of each change is late, so no poll agrees with the live links of the database.
+TEST_F(UnknownGroup, IsInvalidWhileOtherLinksFlap) {
+  std::vector<ScenarioLink> links{{.name = "ab", .delay = 100ms}, {"bc"}};
+  for (char index = 'a'; index <= 'z'; ++index) {
+    links.push_back({.name = {'b', 'c', index}, .metric = 100});
+  }
+  start_network(links);
+  wait_for_convergence();
+
+  const PendingReply reply =
+      submit_put("a/t", {.tail_end = "b", .bandwidth_mbps = 1, .constraints = {.exclude_srlgs = {"typo"}}});
+  for (const ScenarioLink& link : std::span(links).subspan(2)) {
+    cut_link(link.name);
+    run_for(100ms);
+    repair_link(link.name);
+    run_for(100ms);
+  }
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "invalid_request");
+}
+
 // The flooding tree lacks one link of the ring, whose ends get each other's records after 1.6 s.
 TEST_F(LateRecords, OfFreedBandwidthRefuseNothing) {
   const std::string ring = "abcdefghija";
@@ -483,7 +504,7 @@ TEST_F(LateRecords, TransitRouterWithoutItsLogCausesNoPreemption) {
 class DampedLink : public Scenario, public testing::WithParamInterface<int> {
  protected:
   void start_with_flaps(std::vector<ScenarioLink> links = {}) {
-    links.insert(links.end(), {{"ab"}, {"bc"}, {"cz"}});
+    links.insert(links.begin(), {{"cz"}, {"ab"}, {"bc"}});
     for (int index = 0; index < GetParam(); ++index) {
       links.push_back({"a_west" + std::to_string(index)});
       links.push_back({"z_east" + std::to_string(index)});
@@ -519,6 +540,20 @@ TEST_P(DampedLink, RefusesNoRequestThatNeedsItsBandwidth) {
   repair_link("cz");
 
   EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+}
+
+// "cz" is the first link of c, about which a refusal asks to learn all links of c.
+TEST_P(DampedLink, DelaysNoRefusalThatItCannotHelp) {
+  start_with_flaps({{"bx"}});
+  cut_link("bx");
+  repair_link("cz");
+
+  const PendingReply unreachable = submit_put("a/far", {.tail_end = "x", .bandwidth_mbps = 1});
+  const PendingReply too_large = submit_put("a/large", {.tail_end = "c", .bandwidth_mbps = 2000});
+  run_for(2100ms);
+
+  EXPECT_EQ(get_outcome(unreachable->value_or(Done{})), "refused: unreachable");
+  EXPECT_EQ(get_outcome(too_large->value_or(Done{})), "refused: exceeds_capacity");
 }
 
 TEST_P(DampedLink, DelaysNoRefusalWhileItIsCut) {
@@ -707,6 +742,47 @@ TEST_F(LongLinks, ConcurrentRequestsSpreadOverParallelLinksOfVeryDifferentMetric
   }
 }
 
+// Eight protected requests race for the parallel links from o to z. Each standby path crosses x.
+class ProtectedHerd : public Scenario {
+ protected:
+  std::vector<std::string> run_requests(std::vector<ScenarioLink> links) {
+    const std::string_view head_ends = "abcdefgh";
+    links.insert(links.end(), {{.name = "mn", .capacity_mbps = 10'000, .delay = 150ms},
+                               {.name = "no", .capacity_mbps = 10'000, .delay = 150ms},
+                               {.name = "xz", .capacity_mbps = 10'000, .metric = 2000, .delay = 150ms}});
+    for (const char head_end : head_ends) {
+      links.push_back({.name = {head_end, 'm'}, .delay = 150ms});
+      links.push_back({.name = {head_end, 'x'}, .metric = 100'000, .delay = 150ms});
+      links.push_back(
+          {.name = {'o', 'z', head_end}, .metric = 500U << static_cast<unsigned>(head_end - 'a')});
+    }
+    start_network(links);
+    wait_for_convergence();
+    std::vector<PendingReply> replies;
+    for (const char head_end : head_ends) {
+      replies.push_back(
+          submit_put(head_end + std::string("/t"),
+                     {.tail_end = "z", .bandwidth_mbps = 600, .protection = Protection::kStandby}));
+    }
+    std::vector<std::string> outcomes(replies.size());
+    std::ranges::transform(replies, outcomes.begin(),
+                           [this](const PendingReply& reply) { return get_outcome(wait_for_reply(reply)); });
+    return outcomes;
+  }
+};
+
+TEST_F(ProtectedHerd, SpreadsOverParallelLinksInTime) {
+  EXPECT_THAT(run_requests({}), testing::Each("ok"));
+}
+
+// The checkers find a pair that shares x. See journal/bugs/concurrent_requests_herd_on_long_links.md.
+TEST_F(ProtectedHerd, AcceptsNoDetourOntoTheOtherPath) {
+  allow_violations("no fault explains the error timeout");
+
+  EXPECT_THAT(run_requests({{.name = "ox", .capacity_mbps = 10'000}}),
+              testing::Each(testing::AnyOf("ok", "timeout")));
+}
+
 TEST_F(LongLinks, TunnelThatBreaksItsDiversityWaitsForTheResizeOfItsPartner) {
   start_network({{"ab"},
                  {.name = "bz", .delay = 150ms},
@@ -756,6 +832,30 @@ TEST_F(LongLinks, TunnelThatBreaksItsDiversityWaitsForTheSecondAttemptOfItsPartn
   run_for(4s);
 
   EXPECT_EQ(get_outcome(wait_for_reply(resize)), "ok");
+  EXPECT_EQ(get_down_count("a/q"), 0);
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+// The resize on the present path of "p" is doomed once the reload arrives, and its Resv would take 1.2 s.
+TEST_F(LongLinks, DiversityReturnsWithinOneRoundTripAlthoughThePartnerIsBeingResized) {
+  std::vector<ScenarioLink> links{
+      {"ab"}, {.name = "ac", .metric = 20, .srlgs = {"duct"}}, {.name = "ad", .metric = 50}};
+  for (const char* name : {"be", "ef", "fz", "cg", "gh", "hz", "di", "ij", "jz"}) {
+    links.push_back({.name = name, .delay = 200ms});
+  }
+  start_network(links);
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 100});
+  add_tunnel("a/q", {.tail_end = "z",
+                     .bandwidth_mbps = 100,
+                     .constraints = {.explicit_hops = {{"c", false}}, .diverse_from = "p"}});
+  wait_for_convergence();
+  submit_put("a/p", {.tail_end = "z", .bandwidth_mbps = 200});
+  run_for(50ms);
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {"duct"}; })), "ok");
+  run_for(1500ms);
+
+  EXPECT_THAT(get_path("a/p"), ElementsAre("ad", "di", "ij", "jz"));
   EXPECT_EQ(get_down_count("a/q"), 0);
   ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
 }

@@ -121,6 +121,23 @@ TEST_F(TopologyPolls, RefusalAwaitsNoOwnerThatWasLostAfterItsCutWasRecorded) {
   EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "refused: insufficient_bandwidth");
 }
 
+// The long links stand for late routers: a poll takes 3.2 s, and too many routers rule out queries.
+TEST_F(TopologyPolls, StartWithTheRequestIfTheTailEndIsUnreachable) {
+  const std::string chain = "cdefghijkl";
+  std::vector<ScenarioLink> links;
+  for (std::size_t index = 0; index + 1 < chain.size(); ++index) {
+    links.push_back({.name = chain.substr(index, 2), .delay = 180ms});
+  }
+  for (int index = kLeafCount; index < 5 * kLeafCount; ++index) {
+    links.push_back({"b_" + get_leaf("b", index)});
+  }
+  start_hubs(links);
+  cut_link("cz");
+  wait_for_convergence();
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "refused: unreachable");
+}
+
 // The damping keeps each flapping link out of the records, and at any time one of them is up.
 TEST_F(TopologyPolls, ConfirmThatATailEndIsUnreachableWhileOtherLinksFlap) {
   constexpr int kFlappingLinkCount = 16;

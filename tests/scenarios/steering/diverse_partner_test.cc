@@ -189,6 +189,51 @@ TEST_F(SeveralPartners, AllMoveForARequest) {
   expect_primary_over_y();
 }
 
+// Both backups cross "ay", which the primary needs. "first" can only leave over "bt", which "second" fills.
+class DependentPartners : public Scenario {
+ protected:
+  void SetUp() override {
+    start_network({{"ay", 2000},
+                   {"yt"},
+                   {"yb"},
+                   {"bt"},
+                   {.name = "ab", .metric = 100},
+                   {.name = "av", .capacity_mbps = 600, .metric = 200},
+                   {"vt"},
+                   {.name = "at", .capacity_mbps = 100}});
+    add_tunnel("a/primary", primary);
+    add_tunnel("a/first",
+               {.tail_end = "t", .bandwidth_mbps = 700, .constraints = {.diverse_from = "primary"}});
+    add_tunnel("a/second",
+               {.tail_end = "t", .bandwidth_mbps = 600, .constraints = {.diverse_from = "primary"}});
+    wait_for_convergence();
+    ASSERT_THAT(get_path("a/first"), ElementsAre("ay", "yt"));
+    ASSERT_THAT(get_path("a/second"), ElementsAre("ay", "yb", "bt"));
+    primary.constraints.explicit_hops = {{"y", true}, {"t", true}};
+  }
+
+  TunnelSpec primary{.tail_end = "t", .bandwidth_mbps = 100};
+};
+
+TEST_F(DependentPartners, MoveOneAfterTheOther) {
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"primary", primary})), "ok");
+
+  add_tunnel("a/primary", primary);
+
+  EXPECT_THAT(get_path("a/first"), ElementsAre("ab", "bt"));
+  EXPECT_THAT(get_path("a/second"), ElementsAre("av", "vt"));
+  EXPECT_EQ(get_down_count("a/first") + get_down_count("a/second"), 0);
+}
+
+TEST_F(DependentPartners, StayIfTheReleasedBandwidthIsTooLittle) {
+  add_tunnel("b/filler", {.tail_end = "t", .bandwidth_mbps = 400, .constraints = {.max_hops = 1}});
+  wait_for_convergence();
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/primary", primary)), "refused: diversity");
+
+  EXPECT_EQ(get_events("a/second").size(), 1);
+}
+
 TEST_F(SeveralPartners, AllMoveForARestoration) {
   start_with_backups(std::vector<Mbps>(50, 10));
 
