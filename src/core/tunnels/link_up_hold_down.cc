@@ -11,6 +11,7 @@ constexpr Duration kMaxHoldDown = std::chrono::seconds(3);
 // A tunnel that comes up after this wait still leaves the databases time to agree within P4's 10 s.
 constexpr Duration kAbsenceHoldDown = std::chrono::seconds(6);
 constexpr Duration kMaxAbsenceHoldDown = std::chrono::seconds(20);
+constexpr Duration kHeldPathRetryInterval = std::chrono::milliseconds(500);
 // Head-ends exchange no message about their setups, so only time can order the setups of two head-ends.
 constexpr Duration kMoveOrderInterval = std::chrono::milliseconds(75);
 
@@ -55,14 +56,14 @@ bool LinkUpHoldDown::crosses_unreachable_router(const Route& route) const {
   return false;
 }
 
-std::optional<TimePoint> LinkUpHoldDown::hold_path(const Setup& setup,
-                                                   std::span<const EdgeIndex> path) const {
+std::optional<TimePoint> LinkUpHoldDown::hold_path(const Setup& setup, std::span<const EdgeIndex> path) {
   const TimePoint limit = setup.started + kMaxAbsenceHoldDown;
   // Requests and moves wait only for the hold-down of a link that has returned, and would then take it.
   const auto has_returned = [this](EdgeIndex edge) {
     return returned_links_.contains(ted_.get_graph().get_details(edge).link);
   };
-  if (setup.kind != SetupKind::kStart || limit <= get_now() || std::ranges::any_of(path, has_returned)) {
+  if (setup.kind != SetupKind::kStart || limit <= get_now() || setup.started <= last_conflict_time_ ||
+      std::ranges::any_of(path, has_returned)) {
     return std::nullopt;
   }
   // A tunnel without a last path was down before the start. Those that were up make their claims first.
@@ -71,7 +72,19 @@ std::optional<TimePoint> LinkUpHoldDown::hold_path(const Setup& setup,
       last_route.empty() ? has_unreachable_router() : crosses_unreachable_router(last_route);
   const Duration wait = awaits_router ? kAbsenceHoldDown : last_route.empty() ? kMaxHoldDown : Duration{};
   const TimePoint end = std::min(limit, std::max(last_return_time_, setup.started) + wait);
-  return get_now() < end ? std::optional(end) : std::nullopt;
+  if (end <= get_now()) {
+    return std::nullopt;
+  }
+  const TimePoint retry_time = std::min(end, get_now() + kHeldPathRetryInterval);
+  for (const EdgeIndex edge : path) {
+    held_edges_[edge] = std::max(held_edges_[edge], retry_time + kMoveOrderInterval);
+  }
+  return retry_time;
+}
+
+bool LinkUpHoldDown::is_on_held_path(EdgeIndex edge) const {
+  const auto held = held_edges_.find(edge);
+  return held != held_edges_.end() && get_now() < held->second;
 }
 
 std::optional<TimePoint> LinkUpHoldDown::hold_search(Setup& setup) {
@@ -106,13 +119,13 @@ bool LinkUpHoldDown::has_just_returned(EdgeIndex edge) const {
 // A request does not wait for a lower priority, which it would then preempt, and neither does a new standby.
 // A mandatory move does not wait. No message tells of the held restorations of other head-ends, which may
 // need any link that has just returned.
-bool LinkUpHoldDown::must_yield(const Setup& setup, std::span<const EdgeIndex> path) const {
+bool LinkUpHoldDown::must_yield(const Setup& setup, std::span<const EdgeIndex> path) {
   const Tunnel& tunnel = *setup.tunnel;
   const bool is_new = setup.is_request() || (setup.moves_standby && tunnel.find_standby() == nullptr);
-  if ((!is_new && !setup.is_optional()) || setup.displacement_time != kNever ||
-      get_now() >= (setup.is_request() ? setup.arrival_time : setup.started) + kMaxHoldDown) {
+  if ((!is_new && !setup.is_optional()) || setup.displacement_time != kNever) {
     return false;
   }
+  const bool may_wait = get_now() < (setup.is_request() ? setup.arrival_time : setup.started) + kMaxHoldDown;
   const TunnelSpec& spec = setup.demand->spec;
   const Priority lowest_priority = is_new ? spec.priority : kStandbyClaimPriority;
   const auto claims = std::span(claimed_mbps_).first(std::min(lowest_priority, kLowestPriority) + 1);
@@ -122,7 +135,12 @@ bool LinkUpHoldDown::must_yield(const Setup& setup, std::span<const EdgeIndex> p
     const bool is_own = own != nullptr && std::ranges::count(own->edges, edge) > 0;
     const Mbps growth_mbps = spec.bandwidth_mbps - (is_own ? own->demand->spec.bandwidth_mbps : 0);
     const LinkClaim* claim = link_claims_.find_claim(edge);
-    return growth_mbps > 0 &&
+    // A request cannot wait for a router, so the held tunnels take their paths at their next retry.
+    if (growth_mbps > 0 && is_on_held_path(edge)) {
+      last_conflict_time_ = setup.is_request() ? get_now() : last_conflict_time_;
+      return true;
+    }
+    return growth_mbps > 0 && may_wait &&
            ((claim != nullptr && claim->priority <= lowest_priority) ||
             (setup.kind == SetupKind::kRequest && has_just_returned(edge)) ||
             (claimed_mbps > 0 && ted_.get_bandwidth().get_free_mbps(edge) - growth_mbps < claimed_mbps));

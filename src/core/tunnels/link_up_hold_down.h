@@ -32,13 +32,13 @@ class LinkUpHoldDown : HeadEndPart {
   [[nodiscard]] std::optional<TimePoint> hold_search(Setup& setup);
   // Routers that have not started yet leave the bandwidth of their tunnels free. Returns until when a tunnel
   // of a head-end that has started must not take `path` for that reason.
-  [[nodiscard]] std::optional<TimePoint> hold_path(const Setup& setup, std::span<const EdgeIndex> path) const;
+  [[nodiscard]] std::optional<TimePoint> hold_path(const Setup& setup, std::span<const EdgeIndex> path);
   // Returns from when a standby that is due at `time` may search. The held restorations go first.
   [[nodiscard]] TimePoint get_standby_search_time(TimePoint time) const;
   // From `time` on, or never, other setups leave enough free bandwidth for `setup`.
   void set_claim(Setup& setup, TimePoint time);
   // Whether `setup` must wait, because `path` may take bandwidth that others have claimed.
-  [[nodiscard]] bool must_yield(const Setup& setup, std::span<const EdgeIndex> path) const;
+  [[nodiscard]] bool must_yield(const Setup& setup, std::span<const EdgeIndex> path);
 
   // A link has returned during a reoptimization pass whose first trigger was at `since`.
   void hold_moves(TimePoint since);
@@ -53,12 +53,17 @@ class LinkUpHoldDown : HeadEndPart {
  private:
   [[nodiscard]] bool has_unreachable_router() const;
   [[nodiscard]] bool crosses_unreachable_router(const Route& route) const;
+  [[nodiscard]] bool is_on_held_path(EdgeIndex edge) const;
   [[nodiscard]] bool has_just_returned(EdgeIndex edge) const;
 
   LinkClaims& link_claims_;
   TimePoint last_return_time_ = TimePoint::min();
   absl::btree_map<LinkId, TimePoint> returned_links_;  // In the latest series of returns, and when.
   bool has_seen_loss_ = false;
+  // These two are derived, since the held tunnels search again after a restart.
+  absl::flat_hash_map<EdgeIndex, TimePoint>
+      held_edges_;                                   // Of the paths that hold_path withholds, until when.
+  TimePoint last_conflict_time_ = TimePoint::min();  // When a request last needed one of them.
   TimePoint end_time_;
   std::array<Mbps, kPriorityCount> claimed_mbps_{};  // By priority.
 };

@@ -150,10 +150,23 @@ TEST_F(EarlierPath, ThroughARouterThatStaysDownIsGivenUp) {
   start_network(make_diamond());
   add_tunnel("a/bank", {.tail_end = "d", .bandwidth_mbps = 600});
   wait_for_convergence();
-  kill_routers("ab");
-  start_routers("a");
+  kill_routers("abcd");
+  start_routers("acd");
   wait_for_convergence();
   EXPECT_THAT(get_path("a/bank"), ElementsAre("ac", "cd"));
+}
+
+TEST_F(EarlierPath, ThroughARouterThatStaysDownIsGivenUpBeforeARequestTakesTheOtherPath) {
+  start_network({{"ab"}, {"bd"}, {"ac", 1000, 30}, {"cd", 1000, 30}, {"ae"}});
+  const TunnelSpec spec{.tail_end = "d", .bandwidth_mbps = 600};
+  add_tunnel("a/saved", spec);
+  wait_for_convergence();
+  kill_routers("abcde");
+  start_routers("acde");
+  run_for(3s);
+  ASSERT_FALSE(get_tunnel("a/saved").is_up);
+  EXPECT_EQ(get_outcome(put_tunnel("a/new", spec)), "refused: insufficient_bandwidth");
+  EXPECT_TRUE(get_tunnel("a/saved").is_up);
 }
 
 // y/owner fills az, on which a/waiting has no room.

@@ -97,7 +97,7 @@ class StaggeredRestartTrial : public Scenario {
   std::vector<std::string> tunnels_;
 };
 
-// Some layouts cannot be undone without an outage: see journal/earlier-paths.md, by which about 1.5% of the
+// Some layouts cannot be undone without an outage: see journal/earlier-paths.md, by which about 2% of the
 // networks lose a tunnel if all routers stop. POMONA_FIRST_SEED and POMONA_SEED_COUNT select other seeds.
 TEST(StaggeredRestart, OfAllRoutersRarelyLeavesATunnelDown) {
   const unsigned first_seed = read_seed_setting("POMONA_FIRST_SEED", 0);
