@@ -171,8 +171,8 @@ bool CatchUp::is_alone_with_replica() const {
 void CatchUp::record_census_answers() {
   for (const ReplicaSession& session : get_sessions()) {
     if (const ReplicaStatus* status = session.find_status();
-        status != nullptr && !status->neighbors.empty()) {
-      answered_neighbors_[session.get_name()] = status->neighbors;
+        status != nullptr && !session.get_neighbors().empty()) {
+      answered_neighbors_[session.get_name()] = session.get_neighbors();
       if (get_sessions().size() == 1 && status->header.has_state() &&
           status->header.generation == generation_) {
         add_advertised_replica(session.get_name(), status->header.position.epoch);

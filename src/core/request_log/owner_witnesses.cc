@@ -56,18 +56,14 @@ ReplicaNames OwnerWitnesses::choose_witnesses(const LogHeader& previous) const {
   ReplicaNames unlisted_witnesses = previous.witnesses.current;
   bool has_all_lists = true;
   for (const ReplicaSession& session : membership_.get_active_sessions()) {
-    if (const ReplicaStatus* status = session.find_status();
-        status != nullptr && !status->neighbors.empty()) {
-      unlisted_witnesses = subtract_names(std::move(unlisted_witnesses), status->neighbors);
-    } else {
-      has_all_lists = false;
-    }
+    unlisted_witnesses = subtract_names(std::move(unlisted_witnesses), session.get_neighbors());
+    has_all_lists = has_all_lists && !session.get_neighbors().empty();
   }
   add_candidates(subtract_names(previous.witnesses.current, unlisted_witnesses), kMinWitnessCount);
   for (const bool is_adjacent : {true, false}) {
     for (const ReplicaSession& session : membership_.get_active_sessions()) {
-      if (session.has_answered() && neighbors_.contains(session.get_name()) == is_adjacent) {
-        add_candidates(session.find_status()->neighbors, kMinWitnessCount);
+      if (neighbors_.contains(session.get_name()) == is_adjacent) {
+        add_candidates(session.get_neighbors(), kMinWitnessCount);
       }
     }
   }

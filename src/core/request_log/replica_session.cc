@@ -86,17 +86,15 @@ Decoded<void> ReplicaSession::handle_status(const wire::ReplicaStatus& message, 
   return decode_header(message.header(), version).map([&](LogHeader header) {
     connection_->protocol_version = version;
     connection_->refusal.clear();
-    has_new_neighbors_ |= !message.neighbors().empty();
-    ReplicaNames neighbors(message.neighbors().begin(), message.neighbors().end());
-    if (neighbors.empty() && connection_->status) {
-      neighbors = std::move(connection_->status->neighbors);
+    if (!message.neighbors().empty() && !std::ranges::equal(message.neighbors(), neighbors_)) {
+      neighbors_.assign(message.neighbors().begin(), message.neighbors().end());
+      has_new_neighbors_ = true;
     }
     connection_->status = {
         .header = std::move(header),
         .is_caught_up = message.synchronization() == wire::ReplicaStatus::SYNCHRONIZATION_CAUGHT_UP,
         .is_storage_failing = message.storage() != wire::ReplicaStatus::STORAGE_WORKING,
-        .has_only_links_to_owner = message.has_only_links_to_owner(),
-        .neighbors = std::move(neighbors)};
+        .has_only_links_to_owner = message.has_only_links_to_owner()};
     if (const std::uint64_t age_us = message.write_age_us(); age_us != 0 && age_us <= kMaxLogCounter) {
       connection_->status->earliest_write_time = send_time - Duration(age_us);
     }

@@ -32,7 +32,6 @@ struct ReplicaStatus {
   bool is_caught_up = false;  // Under `header.replicas`.
   bool is_storage_failing = false;
   bool has_only_links_to_owner = false;
-  ReplicaNames neighbors;  // As last listed on this connection.
   // The replica acknowledged its last state or append at this time or later. TimePoint::min() if it is
   // unknown.
   TimePoint earliest_write_time = TimePoint::min();
@@ -69,10 +68,12 @@ class ReplicaSession {
   void cancel_transfers();
   void reset_fetched_chunk_count() { fetched_chunk_count_ = 0; }
   std::optional<ReceivedState> take_fetched_state();
-  // Returns whether the replica has listed its neighbors since the last call.
+  // Returns whether the replica has listed other neighbors since the last call.
   bool take_neighbor_change() { return std::exchange(has_new_neighbors_, false); }
 
   [[nodiscard]] const std::string& get_name() const { return id_.replica; }
+  // As last listed by the replica, or empty.
+  [[nodiscard]] const ReplicaNames& get_neighbors() const { return neighbors_; }
   [[nodiscard]] bool is_connected() const { return connection_.has_value(); }
   // Returns the latest status, or nullptr until the latest hello is accepted.
   [[nodiscard]] const ReplicaStatus* find_status() const;
@@ -147,6 +148,8 @@ class ReplicaSession {
   Duration response_timeout_ = kInitialResponseTimeout;
   std::optional<Connection> connection_;
   std::size_t fetched_chunk_count_ = 0;
+  // They outlast a hello and a connection, or the choice of witnesses would depend on who answers first.
+  ReplicaNames neighbors_;
   bool has_new_neighbors_ = false;
   // For the alarms only.
   LogPosition acknowledged_position_;

@@ -50,6 +50,31 @@ TEST_F(RequestLogTest, SessionTimesOutOnlyIfTheDiskOfItsReplicaCompletesNoWrite)
   EXPECT_EQ(get_owner_status().counters.at("log_unresponsive_replicas"), 1U);
 }
 
+TEST(RequestLogWitnessTest, NeighborOfASlowReplicaTakesAtMostOneFurtherEpoch) {
+  for (int interval = 1; interval <= 12; ++interval) {
+    LogCluster cluster;
+    cluster.run_until_idle();
+    const std::uint64_t first_epoch = cluster.load_stored_copy(kOwner).header.position.epoch;
+    cluster.crash_node(kOwner);
+    RouterSettings settings = cluster.make_settings("c");
+    settings.links = {{.name = "cx", .neighbor = "x"}};
+    cluster.get_node("c").log->reconfigure(settings);
+    cluster.restart_node(kOwner);
+    for (int step = 1; step <= 500; ++step) {
+      for (const std::string name : {kOwner, "a", "b", "c"}) {
+        cluster.sync_oldest_write(name);
+        cluster.connect_replica(name);
+        cluster.deliver_to_replica(name);
+        while ((name != "c" || step % interval == 0) && cluster.deliver_to_owner(name)) {
+        }
+      }
+    }
+    const LogHeader header = cluster.load_stored_copy(kOwner).header;
+    EXPECT_THAT(header.witnesses.current, testing::ElementsAre("x")) << interval;
+    EXPECT_LE(header.position.epoch, first_epoch + 2) << interval;
+  }
+}
+
 TEST_F(RequestLogTest, OneSliceMakesOneWriteAndOneFramePerReplica) {
   for (int number = 0; number < 500; ++number) {
     get_owner().append(fmt::format("t{}", number), "value");
