@@ -338,9 +338,11 @@ std::optional<Path> HeadEndModel::choose_path(TunnelIndex index, PathQuery query
 void HeadEndModel::credit_released_path(TunnelIndex index, ModelQuery& query) {
   if (model_.get_tunnels()[index].edges.empty() && !draw_deviation()) {
     ModelTunnel released = initial_.get_tunnels()[index];
-    std::erase_if(released.edges, [&](EdgeIndex edge) {
-      return view_.get_free_mbps(edge) < released.view->spec.bandwidth_mbps;
-    });
+    for (std::vector<EdgeIndex>* edges : {&released.edges, &released.standby_edges}) {
+      std::erase_if(*edges, [&](EdgeIndex edge) {
+        return view_.get_free_mbps(edge) < released.view->spec.bandwidth_mbps;
+      });
+    }
     query.add_credits(released);
   }
 }

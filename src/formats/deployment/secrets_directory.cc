@@ -149,6 +149,9 @@ SecretNames read_deployed_names(const fs::path& file, const DeploymentPlan& plan
 // the old value at once, and accept neither.
 Status check_joined_secrets(const fs::path& file, const DeploymentPlan& previous) {
   constexpr std::size_t kMaxCheckedLength = 256;  // Each prefix costs a hash.
+  if (std::error_code ignored; !exists(file, ignored)) {
+    return {};
+  }
   return read_secret_file(file).and_then([&](std::vector<std::string> values) -> Status {
     SecretNames removed = read_deployed_names(file, previous);
     std::erase_if(values,
@@ -246,10 +249,8 @@ Status create_missing_secrets(const fs::path& directory, const DeploymentPlan& p
 
 Status check_secrets(const fs::path& directory, const DeploymentPlan& previous, const DeploymentPlan& plan) {
   for (const char* name : {kNetworkKeyFile, kAdminTokenFile, kReadOnlyTokenFile}) {
-    if (std::error_code ignored; exists(directory / name, ignored)) {
-      if (const Status status = check_joined_secrets(directory / name, previous); !status) {
-        return status;
-      }
+    if (const Status status = check_joined_secrets(directory / name, previous); !status) {
+      return status;
     }
   }
   if (std::error_code ignored; exists(directory / kNetworkKeyFile, ignored)) {

@@ -154,6 +154,23 @@ TEST_F(Sales, ASaleNamesItsVictims) {
   EXPECT_TRUE(get_tunnel("a/small").is_up);
 }
 
+TEST_F(Sales, AVictimThatLosesBothPathsCanReturnOnAThird) {
+  start_network({{"ab"}, {.name = "ab2", .metric = 20}, {.name = "ab3", .capacity_mbps = 700, .metric = 30}});
+  add_tunnel("a/bank", {.tail_end = "b", .bandwidth_mbps = 700, .protection = Protection::kStandby});
+  const ReportedNetwork state = read_network();
+  const TunnelSpec spec{
+      .tail_end = "b", .bandwidth_mbps = 900, .priority = 1, .protection = Protection::kStandby};
+  SalePredictor predictor(state, std::array{TunnelName{"a", "sale"}});
+
+  const Sale sale = predictor.place_sale({{.name = "sale", .head_end = "a", .spec = spec}}, true).value();
+
+  EXPECT_EQ(sale.victims.size(), 1);
+  EXPECT_THAT(sale.lost_victims, IsEmpty());
+  add_tunnel("a/sale", spec);
+  wait_for_convergence();
+  EXPECT_THAT(get_path("a/bank"), ElementsAre("ab3"));
+}
+
 // "wide" holds ab from a, and bc from b. The reverse direction can preempt on ab, or use what "wide" has
 // left.
 TEST_F(Sales, TheReverseDirectionUsesWhatTheVictimsOfTheFirstRelease) {
