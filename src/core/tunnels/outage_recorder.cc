@@ -203,6 +203,13 @@ void OutageRecorder::update_outage(TrackedTunnel& tracked, const Tunnel& tunnel,
       outage.route = down->last_path.route.empty() && !earlier_routes.empty() ? earlier_routes.front()
                                                                               : down->last_path.route;
     }
+    if (transition.to == Kind::kUp && tunnel.active->route != outage.route) {
+      const Route& route = tunnel.active->route;
+      outage.kept_prefix_count = std::ranges::mismatch(outage.route, route).in1 - outage.route.begin();
+      outage.kept_suffix_count =
+          std::mismatch(outage.route.rbegin(), outage.route.rend(), route.rbegin(), route.rend()).first -
+          outage.route.rbegin();
+    }
     // A repair or a switchover may be the first notice of its failure.
     update.cause = has_ended ? transition.outage->cause : transition.cause;
     last_detection_time_ = is_failure_cause(update.cause) ? get_now() : last_detection_time_;
@@ -441,6 +448,14 @@ TimePoint OutageRecorder::split_unknown_time(PendingOutage& outage, RecordCache&
   return std::min(unknown_start, std::exchange(outage.start, certain_start));
 }
 
+bool OutageRecorder::can_cause_notice(const PendingOutage& outage, LinkId link) {
+  if (outage.failed_link) {
+    return link == outage.failed_link;
+  }
+  const auto index = static_cast<std::size_t>(std::ranges::find(outage.route, link) - outage.route.begin());
+  return index >= outage.kept_prefix_count && index + outage.kept_suffix_count < outage.route.size();
+}
+
 bool OutageRecorder::match_losses(PendingOutage& outage, EdgeIndex edge, TimePoint earliest_detection,
                                   RecordCache& records) const {
   const Graph& graph = ted_.get_graph();
@@ -466,7 +481,7 @@ bool OutageRecorder::match_losses(PendingOutage& outage, EdgeIndex edge, TimePoi
             std::min(outage.link_failure_time, convert_time(failure_time) - kWallClockTolerance);
         outage.link_down_time =
             std::min(outage.link_down_time, convert_time(decode_down_time(loss)) - kWallClockTolerance);
-        outage.has_failed_link_report |= link == outage.failed_link;
+        outage.has_cause_report |= can_cause_notice(outage, link);
         was_detected |= convert_time(detection_time) <= outage.detection_time;
         has_failed = true;
       }
@@ -497,7 +512,7 @@ void OutageRecorder::locate_failure(PendingOutage& outage, RecordCache& records)
       std::max(outage.up_since, std::min(outage.evidence_time, outage.detection_time - kMaxEvidenceAge)));
   // The path has failed before the tunnel took it, while its Resv or the notice of a standby's loss was on
   // its way.
-  if (outage.link_failure_time == kNever && outage.update.cause == ChangeCause::kLinkFailure && is_certain &&
+  if (!outage.has_cause_report && outage.update.cause == ChangeCause::kLinkFailure && is_certain &&
       outage.detection_time < outage.up_since + kMaxEvidenceAge) {
     match_route(outage.detection_time - kMaxEvidenceAge);
   }
@@ -508,10 +523,8 @@ void OutageRecorder::locate_failure(PendingOutage& outage, RecordCache& records)
     outage.update.continues_previous = outage.link_failure_time + kWallClockTolerance < outage.up_since;
   }
   // The loss of another link may be later than the one that the notice has named.
-  const bool is_dated =
-      outage.failed_link ? outage.has_failed_link_report : outage.link_failure_time != kNever;
-  outage.start =
-      std::max(outage.up_since, std::min(outage.link_failure_time, is_dated ? kNever : outage.evidence_time));
+  outage.start = std::max(outage.up_since, std::min(outage.link_failure_time,
+                                                    outage.has_cause_report ? kNever : outage.evidence_time));
 }
 
 }  // namespace pomona

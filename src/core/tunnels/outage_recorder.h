@@ -61,6 +61,9 @@ class OutageRecorder : HeadEndPart {
     OutageUpdate update;
     Route route;  // For the outage of a start, the last one before it.
     std::optional<LinkId> failed_link;
+    // If a repair was the only notice: the links at the start and at the end of `route` that it has kept.
+    std::size_t kept_prefix_count = 0;
+    std::size_t kept_suffix_count = 0;
     std::unique_ptr<OutageUpdate> down_links;  // Names those of `route` that a pass has first found down.
     TimePoint up_since;
     TimePoint evidence_time;  // Every link of `route` has worked at or after it.
@@ -69,7 +72,7 @@ class OutageRecorder : HeadEndPart {
     TimePoint link_down_time = kNever;     // Later than that, if the link has probably worked for longer.
     TimePoint start;
     TimePoint end = kNever;
-    bool has_failed_link_report = false;  // `link_failure_time` includes a loss of `failed_link`.
+    bool has_cause_report = false;  // `link_failure_time` includes a loss that can have caused the notice.
     bool is_suspected = false;  // The tunnel left `route` without a notice, which may have been on its way.
     bool is_queued = false;
     bool is_stored = false;
@@ -88,6 +91,7 @@ class OutageRecorder : HeadEndPart {
   // detected before the outage.
   bool match_losses(PendingOutage& outage, EdgeIndex edge, TimePoint earliest_detection,
                     RecordCache& records) const;
+  [[nodiscard]] static bool can_cause_notice(const PendingOutage& outage, LinkId link);
   // Names the links of the route that are down now.
   void add_down_links(const PendingOutage& outage, RecordCache& records, OutageUpdate& update) const;
   // Returns since when the path may have been broken before the stored outage, or kNever.

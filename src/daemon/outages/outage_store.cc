@@ -329,7 +329,12 @@ void OutageStore::write_outage(const OutageUpdate& update) {
   }
   OpenOutage& outage = entry->second;
   if (update.is_withdrawn) {
-    run_sql("DELETE FROM outages WHERE id = ?", {outage.id});
+    if (outage.is_inherited) {
+      // The row also has the previous outage.
+      run_sql("UPDATE outages SET end = max(start, ?) WHERE id = ?", {to_unix_us(outage.start), outage.id});
+    } else {
+      run_sql("DELETE FROM outages WHERE id = ?", {outage.id});
+    }
     session_->outages.erase(entry);
     return;
   }

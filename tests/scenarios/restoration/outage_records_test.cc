@@ -143,6 +143,24 @@ TEST_F(OutageRecords, ReportOfALaterLossDoesNotDateAFailureThatHasNoReport) {
   EXPECT_EQ(unknown_periods.at(0).end, outage.start);
 }
 
+TEST_F(OutageRecords, LaterLossOfALinkThatTheRepairHasKeptDoesNotDateIt) {
+  start_network(
+      {{"ab"}, {.name = "bc", .delay = 100ms}, {"cd"}, {"ce"}, {"de"}, {"df"}, {"af", 1000, 1000, 150ms}});
+  add_tunnel("a/t", {.tail_end = "f", .bandwidth_mbps = 100});
+  run_for(3s);
+  get_network().jump_wall_clock("c", 1h);  // Nobody dates the first cut.
+  get_network().jump_wall_clock("d", 1h);
+  const UnixTime cut_time = get_time();
+  cut_link("cd");
+  run_for(80ms);
+  get_network().jump_wall_clock("d", -1h);
+  cut_link("df");
+  run_for(5s);
+
+  const UnixTime start = collect_outages("a").at(0).start;
+  EXPECT_LE(unknown_periods.empty() ? start : unknown_periods[0].start, cut_time);
+}
+
 TEST_F(OutageRecords, ClockStepDuringAnOutageKeepsItsLength) {
   start_diamond();
   cut_link("cd");

@@ -270,6 +270,20 @@ TEST_F(OutageStoreTest, TimeAfterAnOutdatedDiskIsUnknown) {
   EXPECT_THAT(read_times(), ElementsAre(161s, 1s, 60s));
 }
 
+TEST_F(OutageStoreTest, WithdrawnOutageLeavesThePreviousOneThatItHadContinued) {
+  write_pass({.outages = {make_outage(500ms)}});
+  advance_time(3s);
+  OutageUpdate awaited_repair = make_outage(3s);
+  awaited_repair.end.reset();
+  awaited_repair.continues_previous = true;
+  write_pass({.outages = {awaited_repair}});
+  awaited_repair.end = now.wall;
+  awaited_repair.is_withdrawn = true;
+  write_pass({.outages = {awaited_repair}});
+
+  EXPECT_THAT(read_times(), ElementsAre(103s, 500ms, 0s));
+}
+
 TEST_F(OutageStoreTest, DamagedHeartbeatMakesTheTimeSinceTheLastTransactionUnknown) {
   advance_time(20s);
   write_pass({});  // It is too early for another transaction.
