@@ -10,13 +10,6 @@ namespace {
 
 constexpr std::string_view kCopyPrefix = "outage-copy-";
 
-void remove_copy(const std::filesystem::path& path) {
-  for (const char* suffix : {"", "-journal", ".partial"}) {
-    std::error_code ignored;
-    std::filesystem::remove(path.string() + suffix, ignored);
-  }
-}
-
 // Without a write-ahead log, the database file is the whole copy, and can be read as it is.
 OutagePosition apply_patch(const std::filesystem::path& path, const wire::OutagePatch& patch) {
   if (!exists(path)) {
@@ -68,8 +61,9 @@ wire::OutageResponse serve_request(const std::filesystem::path& path, const wire
 }  // namespace
 
 std::filesystem::path get_outage_copy_path(const std::filesystem::path& data_directory,
-                                           const std::string& owner) {
-  return data_directory / fmt::format("{}{}.db", kCopyPrefix, owner);
+                                           const std::string& owner, std::uint64_t generation) {
+  return data_directory /
+         fmt::format("{}{}{}.db", kCopyPrefix, owner, generation == 0 ? "" : fmt::format("@{}", generation));
 }
 
 void OutageCopyHost::handle_frame(const std::string& owner, std::string_view bytes) {
@@ -85,7 +79,7 @@ void OutageCopyHost::handle_frame(const std::string& owner, std::string_view byt
 }
 
 void OutageCopyHost::start_request(const std::string& owner, wire::OutageRequest request) {
-  channel_.submit_job([this, owner, path = get_outage_copy_path(data_directory_, owner),
+  channel_.submit_job([this, owner, path = get_outage_copy_path(data_directory_, owner, request.generation()),
                        request = std::move(request)](const std::atomic<bool>& is_canceled) {
     return [this, owner, frame = serve_request(path, request, is_canceled).SerializeAsString()] {
       channel_.send_frame(owner, frame);
@@ -99,22 +93,29 @@ void OutageCopyHost::start_request(const std::string& owner, wire::OutageRequest
 }
 
 void OutageCopyHost::erase_copy(const std::string& owner) {
-  channel_.submit_job(
-      [path = get_outage_copy_path(data_directory_, owner)](const std::atomic<bool>& /*is_canceled*/) {
-        remove_copy(path);
-        return [] {};
-      });
+  erase_files([stem = fmt::format("{}{}", kCopyPrefix, owner)](const std::filesystem::directory_entry& file) {
+    const std::string name = file.path().filename();
+    return name.substr(0, std::min(name.find('@'), name.rfind(".db"))) == stem;
+  });
 }
 
 void OutageCopyHost::erase_expired_copies(Duration max_age) {
-  channel_.submit_job([directory = data_directory_, max_age](const std::atomic<bool>& /*is_canceled*/) {
+  erase_files([max_age](const std::filesystem::directory_entry& file) {
     std::error_code error;
-    for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
-         entry.increment(error)) {
-      const auto write_time = entry->last_write_time(error);
-      if (!error && entry->path().filename().string().starts_with(kCopyPrefix) &&
-          std::chrono::floor<Duration>(std::chrono::file_clock::now() - write_time) > max_age) {
-        remove_copy(entry->path());
+    const auto write_time = file.last_write_time(error);
+    return !error && file.path().filename().string().starts_with(kCopyPrefix) &&
+           std::chrono::floor<Duration>(std::chrono::file_clock::now() - write_time) > max_age;
+  });
+}
+
+void OutageCopyHost::erase_files(std::function<bool(const std::filesystem::directory_entry&)> is_erased) {
+  channel_.submit_job([directory = data_directory_,
+                       is_erased = std::move(is_erased)](const std::atomic<bool>& /*is_canceled*/) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator file(directory, error); file != end(file);
+         file.increment(error)) {
+      if (is_erased(*file)) {
+        std::filesystem::remove(*file, error);
       }
     }
     return [] {};

@@ -14,11 +14,13 @@ class OutageCopyHost {
 
   // `owner` is a valid name.
   void handle_frame(const std::string& owner, std::string_view bytes);
+  // Of all generations.
   void erase_copy(const std::string& owner);
   // A former owner no longer writes its copy, whose records expire like any others.
   void erase_expired_copies(Duration max_age);
 
  private:
+  void erase_files(std::function<bool(const std::filesystem::directory_entry&)> is_erased);
   void start_request(const std::string& owner, wire::OutageRequest request);
 
   std::filesystem::path data_directory_;
@@ -28,6 +30,6 @@ class OutageCopyHost {
 };
 
 std::filesystem::path get_outage_copy_path(const std::filesystem::path& data_directory,
-                                           const std::string& owner);
+                                           const std::string& owner, std::uint64_t generation = 0);
 
 }  // namespace pomona

@@ -28,6 +28,12 @@ struct OutagePosition {
   auto operator<=>(const OutagePosition&) const = default;
 };
 
+// The file on which a session may start, as the comparison with the copies has found it.
+struct ComparedFile {
+  OutagePosition position;
+  bool is_fetched = false;  // It is still the staging file.
+};
+
 struct OutageCommit {
   OutagePosition base;
   OutagePosition position;

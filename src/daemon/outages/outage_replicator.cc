@@ -135,6 +135,7 @@ std::optional<std::string> OutageReplicator::advance_comparison(TimePoint now) {
         best != replicas_.end() && best->second.position > file_position_) {
       state_ = Fetching{best->first, *best->second.position};
     } else {
+      compared_file_ = {*file_position_};
       state_ = Sending();
     }
     deadline_ = {};
@@ -169,7 +170,7 @@ void OutageReplicator::write_fetched_chunk(const wire::OutageChunk& chunk, TimeP
         report_("outages_fetched",
                 fmt::format("replaced the outage file, which was missing or old, by the copy of replica {}",
                             fetching.source));
-        has_fetched_file_ = true;
+        compared_file_ = {fetching.position, /*is_fetched=*/true};
         state_ = Sending();
       }
     };
@@ -201,7 +202,7 @@ void OutageReplicator::run_due_work(TimePoint now) {
   if (!file_position_ && !std::exchange(has_job_, true)) {
     channel_.submit_job([this, path = path_](const std::atomic<bool>& /*is_canceled*/) {
       return [this, position = catch_error([&] { return read_outage_position(path); })] {
-        // The store reports a file that it cannot read, or moves it away. Another comparison follows.
+        // No file has this position, so the store fails with the cause. Another comparison follows.
         file_position_ = position.value_or(OutagePosition{INT64_MAX});
         has_job_ = false;
         deadline_ = {};
@@ -337,6 +338,7 @@ void OutageReplicator::send_request(const std::string& name, Replica& replica, w
   replica.request_number = ++last_request_number_;
   replica.request_time = now;
   request.set_number(replica.request_number);
+  request.set_generation(generation_);
   channel_.send_frame(name, request.SerializeAsString());
 }
 

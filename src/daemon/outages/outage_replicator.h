@@ -18,10 +18,11 @@ class OutageReplicator {
 
   // An earlier process may still get a response, so `first_request_number` is random.
   OutageReplicator(std::filesystem::path path, OutageChannel channel, Reporter report,
-                   std::uint64_t first_request_number)
+                   std::uint64_t generation, std::uint64_t first_request_number)
       : path_(std::move(path)),
         channel_(std::move(channel)),
         report_(std::move(report)),
+        generation_(generation),
         last_request_number_(first_request_number) {}
 
   void set_replicas(const std::vector<std::string>& names);
@@ -35,10 +36,10 @@ class OutageReplicator {
   void begin_comparison(bool trusts_file);
   // Returns what a new session must wait for, or nullopt. Call it only while the router is ready.
   [[nodiscard]] std::optional<std::string> advance_comparison(TimePoint now);
-  // Returns true once after each fetch. The next batch must then install the staging file.
-  [[nodiscard]] bool take_fetched_file() { return std::exchange(has_fetched_file_, false); }
+  // Returns the result of each comparison once, for the next batch.
+  [[nodiscard]] std::optional<ComparedFile> take_compared_file() { return std::exchange(compared_file_, {}); }
   [[nodiscard]] bool is_comparing() const {
-    return !std::holds_alternative<Sending>(state_) || has_fetched_file_;
+    return !std::holds_alternative<Sending>(state_) || compared_file_;
   }
   void handle_commit(OutageCommit commit);
 
@@ -95,6 +96,7 @@ class OutageReplicator {
   std::filesystem::path path_;
   OutageChannel channel_;
   Reporter report_;
+  std::uint64_t generation_;
   std::uint64_t last_request_number_;
   std::variant<Comparing, Fetching, Sending> state_;
   std::map<std::string, Replica> replicas_;
@@ -102,7 +104,7 @@ class OutageReplicator {
   // session.
   std::map<std::string, std::optional<OutagePosition>> known_positions_;
   bool trusts_file_ = false;
-  bool has_fetched_file_ = false;
+  std::optional<ComparedFile> compared_file_;
   bool has_job_ = false;                         // There is at most one, so their queue is bounded.
   std::optional<OutagePosition> file_position_;  // At the start of the comparison.
   std::optional<OutagePosition> last_position_;  // Of the last commit since.

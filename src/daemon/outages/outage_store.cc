@@ -121,7 +121,8 @@ tl::expected<void, OutageWriteFailure> OutageStore::write_batch(const OutageBatc
 }
 
 void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limits) {
-  if (std::exchange(needs_replacement_, false)) {
+  const std::optional<ComparedFile> expected = std::exchange(expected_file_, std::nullopt);
+  if (expected && expected->is_fetched) {
     close_files();
     // The copy may lack the last transactions, so the time since its own last one is unknown.
     std::filesystem::remove(data_directory_ / kHeartbeatFileName);
@@ -135,6 +136,9 @@ void OutageStore::apply_batch(const OutageBatch& batch, const OutageLimits& limi
     open_files();
   }
   check_files();
+  if (expected && expected->position != position_) {
+    throw std::runtime_error("it has changed since the comparison with its copies");
+  }
   if (batch.session) {
     start_session(*batch.session, batch.now);
   }

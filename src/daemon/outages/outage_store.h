@@ -40,8 +40,8 @@ class OutageStore {
   void write_presence(Instant now);
   // The next batch checks the whole file first.
   void schedule_integrity_check() { needs_integrity_check_ = true; }
-  // The next batch, which starts a session, first replaces the file by its staging file.
-  void schedule_replacement() { needs_replacement_ = true; }
+  // The next batch, which starts a session, fails on any other file. That could overwrite later copies.
+  void expect_file(ComparedFile file) { expected_file_ = file; }
   // Returns the transaction of the last batch, if it had one.
   std::optional<OutageCommit> take_commit() { return std::exchange(commit_, std::nullopt); }
   [[nodiscard]] std::uint64_t get_clock_id() const { return clock_id_; }
@@ -137,7 +137,7 @@ class OutageStore {
   std::optional<std::int64_t> inherited_alive_until_unix_us_;
   std::vector<std::uint64_t> file_inodes_;  // Of the open files.
   bool needs_integrity_check_ = false;
-  bool needs_replacement_ = false;
+  std::optional<ComparedFile> expected_file_;
   std::optional<SqliteConnection> connection_;
   std::map<const char*, SqliteStatement> statements_;  // By the address of their text.
   std::optional<PatchRecorder> transaction_;           // While one is open.

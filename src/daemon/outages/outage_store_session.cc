@@ -21,6 +21,10 @@ std::int64_t get_clock_offset_us(Instant now) {
 
 void OutageStore::write_presence(Instant now) {
   try {
+    // A start without the file takes all earlier time for unknown.
+    if (!exists(data_directory_ / kOutageFileName)) {
+      return;
+    }
     if (!connection_) {
       open_files();
     }

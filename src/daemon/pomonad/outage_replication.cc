@@ -20,7 +20,7 @@ OutageReplication::OutageReplication(boost::asio::io_context& io, RouterHost& ho
           [&log](std::string_view event, const std::string& message) {
             log.write_entry(LogLevel::kWarning, event, message);
           },
-          host.get_boot_id() / 2),
+          config.settings.generation, host.get_boot_id() / 2),
       copy_host_(config.data_directory, make_channel(/*is_owner=*/false)),
       next_expiry_time_(read_monotonic_clock() + kCopyExpiryInterval),
       worker_(io) {

@@ -180,8 +180,8 @@ std::optional<CommandError> RecordService::submit_next_batch(bool is_last) {
     return batch.error();
   }
   restarts_session_ = false;
-  if (replication_.get_replicator().take_fetched_file()) {
-    submit_write([this] { store_.schedule_replacement(); });
+  if (const std::optional<ComparedFile> file = replication_.get_replicator().take_compared_file()) {
+    submit_write([this, file] { store_.expect_file(*file); });
   }
   if (!std::exchange(is_pass_running_, !batch->recorded_until)) {
     pass_queries_ = std::exchange(waiting_queries_, {});

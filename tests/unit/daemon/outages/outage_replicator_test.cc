@@ -52,7 +52,8 @@ class OutageReplication : public testing::Test {
           sent_bytes += frame.size();
           hosts_.at(replica).handle_frame("a", frame);
         }),
-        [this](std::string_view event, const std::string& /*message*/) { events.emplace_back(event); }, 0);
+        [this](std::string_view event, const std::string& /*message*/) { events.emplace_back(event); },
+        generation, 0);
     replicator->set_replicas(kReplicas);
     for (const std::string& name : connected_replicas) {
       replicator->handle_session_opened(name, /*hosts_outages=*/true);
@@ -73,9 +74,7 @@ class OutageReplication : public testing::Test {
         return replicator->advance_comparison(now.monotonic);
       }
     }
-    if (replicator->take_fetched_file()) {
-      store_->schedule_replacement();
-    }
+    store_->expect_file(replicator->take_compared_file().value());
     write_pass({.session = OutageSession{.start = now.wall, .saved_periods = saved_periods},
                 .periods = {{TunnelPeriodUpdate::Kind::kLoaded, "t"}}});
     return std::nullopt;
@@ -148,6 +147,7 @@ class OutageReplication : public testing::Test {
   std::optional<OutageReplicator> replicator;
   std::vector<std::string> events;
   std::vector<SavedPeriod> saved_periods;
+  std::uint64_t generation = 0;
   std::size_t sent_bytes = 0;
 
  private:
@@ -265,6 +265,18 @@ TEST_F(OutageReplication, FetchAfterAnUpgradeKeepsTheTimes) {
   saved_periods = {{.name = "t", .time = change_time}};
   start_session();
   EXPECT_EQ(read_outages(get_source(), {}).value().outages.at(1).start, start);
+}
+
+TEST_F(OutageReplication, NewGenerationStartsEmptyAndKeepsTheCopiesOfTheOldOne) {
+  write_outages(1);
+  run_for(2s);
+  for (const std::uint64_t next_generation : {1, 0}) {
+    generation = next_generation;
+    lose_disk(kReplicas);
+    start_session();
+    run_for(2s);
+    EXPECT_EQ(count_outages(), 1 - generation);
+  }
 }
 
 TEST_F(OutageReplication, CorruptCopyIsSkippedAndRefilled) {

@@ -284,6 +284,16 @@ TEST_F(OutageStoreTest, WithdrawnOutageLeavesThePreviousOneThatItHadContinued) {
   EXPECT_THAT(read_times(), ElementsAre(103s, 500ms, 0s));
 }
 
+TEST_F(OutageStoreTest, SessionStartsOnlyOnTheFileThatWasCompared) {
+  const OutagePosition position = store->take_commit().value().position;
+  store.emplace(directory.get_path(), clock_id);
+  std::filesystem::remove(get_path(kOutageFileName));
+  store->expect_file({position});
+
+  EXPECT_THAT(try_pass({.session = OutageSession{now.wall}}).error(), HasSubstr("since the comparison"));
+  EXPECT_FALSE(store->take_commit());
+}
+
 TEST_F(OutageStoreTest, DamagedHeartbeatMakesTheTimeSinceTheLastTransactionUnknown) {
   advance_time(20s);
   write_pass({});  // It is too early for another transaction.
