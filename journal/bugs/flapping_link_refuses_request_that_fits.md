@@ -7,5 +7,6 @@ Status: fixed
   A poll does not show this state, so the head-end also asks the owners of the unstable links among its obstacles.
 - **Rejected:** Counting such a link as live, in queries and polls: one flapping link anywhere would then delay every refusal. A wait of 3.5 s wherever an unstable link is down: that delays the refusals behind a link that is really cut, for minutes.
 - **Wrong first version:** It had no limit. In exploration, a link failed late in a request's 5 s, and turned its refusal into a 503.
+  It also put the state into the link's digest. A tester, a model, showed with `flapping_stub_link_delays_refusals` that an unrelated link then delayed a refusal to 3.5 s, and made it a 503 at a head-end of 0.3.0. The state is now an added field, and counts only for an obstacle.
 - **Cost:** A preview or a refusal takes up to 3.5 s while such a link is in its way. An owner of 0.3.0 confirms as before.
 - **Test:** `DampedLink.*` in `tests/scenarios/admission/stale_database_test.cc`, with queries and with a poll.

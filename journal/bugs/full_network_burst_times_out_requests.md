@@ -26,3 +26,5 @@ Status: open on saturated cores, and not measured on 600 routers. Fixed in the s
 
   Only the first step is beyond the noise. The last two were not adopted: the cut needs more exploration, and the proxy saves most on saturated machines with many head-ends.
 - **Open:** Preemptions go on for the whole 5 s. While one is in progress on a link of the cut, its owner reports that it could make room, so each reply wakes all requests of the head-end for another round. That caused over half of the remaining rounds.
+- **Tried later:** In eight simulations on one core, 1,559 and 1,796 of 40,000 requests timed out with two builds. Of those whose setup had not ended, about 40% waited only for such reports, and 17% each for a third or later attempt and in a hold-down.
+  Leaving a preemption's surplus out of the report for priority 7 gave 1,431, which is within that noise. Counting a claim that may still fail as a reservation would end the wait, but would refuse requests for which the link had room throughout.
