@@ -91,7 +91,7 @@ void LedgerProxy::answer_query(const Query& query, TimePoint since) {
       link.mutable_unreserved_mbps()->Add(report->unreserved_mbps.begin(), report->unreserved_mbps.end());
       link.mutable_claimed_mbps()->Add(report->claimed_mbps.begin(), report->claimed_mbps.end());
       link.set_topology_digest(report->topology_digest);
-      link.set_is_coming_up(report->is_coming_up);
+      link.set_is_working(report->is_working);
     }
   }
   context_.budget.charge(query.directions.size());

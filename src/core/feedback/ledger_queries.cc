@@ -186,7 +186,7 @@ void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
     }
     link.set_topology_digest(are_drains_known_ ? compute_edge_digest(edge) + links_digest
                                                : kUnknownDrainsDigest);
-    link.set_is_coming_up(is_adjacency_coming_up_(id));
+    link.set_is_working(is_adjacency_up_(id) || is_adjacency_coming_up_(id));
   }
   sender_(RouterId{query.sender()}, payload);
 }
@@ -205,9 +205,8 @@ std::vector<EdgeIndex> LedgerQueries::handle_reply(const wire::LedgerReply& repl
     }
     entry->second.unanswered_since = kNever;
     LedgerReport& report = entry->second.report;
-    report = {.query_time = query_time,
-              .topology_digest = link.topology_digest(),
-              .is_coming_up = link.is_coming_up()};
+    report = {
+        .query_time = query_time, .topology_digest = link.topology_digest(), .is_working = link.is_working()};
     std::ranges::transform(link.unreserved_mbps(), report.unreserved_mbps.begin(),
                            [](Mbps unreserved_mbps) { return std::min(unreserved_mbps, kMaxMbps); });
     std::ranges::copy(link.claimed_mbps(), report.claimed_mbps.begin());

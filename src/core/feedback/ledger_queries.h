@@ -27,7 +27,7 @@ struct LedgerReport {
   std::array<Mbps, kPriorityCount>
       claimed_mbps{};  // The most that the end of all preemptions in progress could make available.
   std::uint64_t topology_digest = 0;
-  bool is_coming_up = false;  // The link works, but damping still holds it down.
+  bool is_working = false;  // The link is up, or only damping holds it down.
 };
 
 class LedgerQueries {

@@ -257,7 +257,25 @@ class DiverseSetSearch {
     }
   }
 
-  // A partner without a path becomes a follower if other moves may give it one.
+  // Returns true if the partner becomes a follower, because other moves may give it a path.
+  bool handle_missing_path(std::size_t index, const PartnerQuery& partner, bool is_follower) {
+    if (is_follower) {
+      add_release_branches(partner.query);
+    } else if (partner.may_follow && lacks_partner_bandwidth(partner.query)) {
+      followers_.push_back(index);
+      return true;
+    }
+    // The partner can only stay. With no other partner to move, the caller has tried that.
+    if (present_paths_.size() > 1 && !present_paths_[index].empty()) {
+      const Risks risks = collect_risks(graph_, present_paths_[index], get_diversity(index));
+      if (has_standby_) {
+        append_risks(branch_.exclusions[0].risks, risks.links, risks.srlgs, risks.routers);
+      }
+      add_branches({}, kFirstIndex, {.risks = risks});
+    }
+    return false;
+  }
+
   bool place_partner(std::size_t index, bool is_follower) {
     charge_effort(new_paths_.empty() ? 0 : kPartnerEffort + edge_uses_.size());
     if (get_remaining_effort() == 0) {
@@ -288,23 +306,8 @@ class DiverseSetSearch {
     append_risks(discouraged, collect_risks(graph_, full_edges).links, {});
     const RiskSet discouraged_set(discouraged);
     std::optional<Path> path = find_path(index, partner.query, &discouraged_set);
-    if (!path && partner.may_follow && !is_follower && lacks_partner_bandwidth(partner.query)) {
-      followers_.push_back(index);
-      return true;
-    }
-    if (!path && is_follower) {
-      add_release_branches(partner.query);
-    }
     if (!path) {
-      // The partner can only stay. With no other partner to move, the caller has tried that.
-      if (present_paths_.size() > 1 && !present_paths_[index].empty()) {
-        const Risks risks = collect_risks(graph_, present_paths_[index], get_diversity(index));
-        if (has_standby_) {
-          append_risks(branch_.exclusions[0].risks, risks.links, risks.srlgs, risks.routers);
-        }
-        add_branches({}, kFirstIndex, {.risks = risks});
-      }
-      return false;
+      return handle_missing_path(index, partner, is_follower);
     }
     const RiskSet risk_set(collect_risks(graph_, path->edges, Diversity::kNode));
     for (const auto& [other, other_risks] : obstacles) {

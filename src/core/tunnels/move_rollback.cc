@@ -92,26 +92,35 @@ bool MoveRollback::start_move(Tunnel& tunnel, const Rollback& rollback) {
                        !tunnel.move_requests.empty() ||
                        std::ranges::any_of(table_.find_partners(tunnel.id),
                                            [](const Tunnel* partner) { return partner->change != nullptr; });
+  TunnelQuery query(*this, tunnel, *tunnel.saved);
+  query.add_diversity();
+  query.level = AdmissionLevel::kUncongested;
+  // The paths after the move, by the index in `lsps`. Both move together if both old routes have room.
+  std::array<EdgeList, 2> paths;
+  std::vector<Route> routes;
   bool has_left_route = false;
-  for (std::size_t index = 0; index < std::min(rollback.routes.size(), lsps.size()); ++index) {
-    const Route& route = rollback.routes[index];
-    if (lsps[index] == nullptr || lsps[index]->route == route) {
+  bool moves_active = false;
+  for (std::size_t index = 0; index < lsps.size() && lsps[index] != nullptr; ++index) {
+    paths[index] = lsps[index]->edges;
+    if (index >= rollback.routes.size() || lsps[index]->route == rollback.routes[index]) {
       continue;
     }
     has_left_route = true;
-    TunnelQuery query(*this, tunnel, *tunnel.saved);
-    query.add_diversity();
-    const EdgeList edges = ted_.resolve_route(table_.get_own_id(), route);
-    const Lsp* other = lsps[1 - index];
-    if (!is_busy && !check_path(ted_.get_bandwidth(), query, edges) &&
-        (other == nullptr || assess_diversity(ted_.get_graph(), other->edges, edges) == Diversity::kNode) &&
-        may_start_attempt(rollback)) {
-      setups_.add_setup(
-          tunnel, {.kind = rollback.reservable_mbps ? SetupKind::kCapacityRollback : SetupKind::kPartnerMove,
-                   .suggested_route = route,
-                   .moves_standby = index == 1});
-      break;
+    if (EdgeList edges = ted_.resolve_route(table_.get_own_id(), rollback.routes[index]);
+        !check_path(ted_.get_bandwidth(), query, edges)) {
+      paths[index] = std::move(edges);
+      routes.push_back(rollback.routes[index]);
+      moves_active |= index == 0;
     }
+  }
+  if (!is_busy && !routes.empty() &&
+      assess_diversity(ted_.get_graph(), paths.front(), paths.back()) == Diversity::kNode &&
+      may_start_attempt(rollback)) {
+    setups_.add_setup(
+        tunnel, {.kind = rollback.reservable_mbps ? SetupKind::kCapacityRollback : SetupKind::kPartnerMove,
+                 .suggested_route = routes.front(),
+                 .suggested_standby_route = routes.size() > 1 ? routes.back() : Route(),
+                 .moves_standby = !moves_active});
   }
   return has_left_route;
 }

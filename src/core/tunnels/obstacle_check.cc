@@ -26,11 +26,30 @@ bool is_topology_confirmed(const LedgerQueries& queries, EdgeIndex edge, TimePoi
   return report != nullptr && report->topology_digest == queries.compute_topology_digest(edge);
 }
 
-// Whether only damping holds `edge` down, which may have worked since the arrival of `setup`.
-bool is_coming_up(const LedgerQueries& queries, const Setup& setup, EdgeIndex edge) {
-  const LedgerReport* report = queries.find_report(edge, setup.round.confirmation_start);
-  return report != nullptr && report->is_coming_up &&
+// Whether `edge` is down in the TED, but may have worked since the arrival of `setup`.
+bool is_coming_up(const TeDatabase& ted, const Setup& setup, EdgeIndex edge) {
+  const LedgerReport* report =
+      edge == kPolledEdges || ted.get_graph().get_edge(edge).is_usable
+          ? nullptr
+          : ted.get_ledger_queries().find_report(edge, setup.round.confirmation_start);
+  return report != nullptr && report->is_working &&
          report->query_time < std::min(setup.arrival_time, setup.started) + kMaxComingUpTime;
+}
+
+// Returns the excluded edges of `query`, and those that it rejects for a drain which is certainly set.
+std::vector<EdgeIndex> exclude_known_drains(TeDatabase& ted, const PathQuery& query, TimePoint since) {
+  const Graph& graph = ted.get_graph();
+  const EdgeFilter filter(ted.get_bandwidth(), query);
+  std::vector<EdgeIndex> edges(query.excluded_edges.begin(), query.excluded_edges.end());
+  for (EdgeIndex index = 0; index < graph.get_edges().size(); ++index) {
+    if (const Edge& edge = graph.get_edge(index);
+        filter.assess_edge(index).rejection == ReasonCode::kDrained &&
+        (edge.is_drained || (ted.get_ledger_queries().find_report(edge.reverse, since) != nullptr &&
+                             !has_unknown_drains(ted, edge.reverse, since)))) {
+      edges.push_back(index);
+    }
+  }
+  return edges;
 }
 
 bool needs_poll(TopologyPoll& poll, std::size_t router_count) {
@@ -61,6 +80,36 @@ std::vector<EdgeIndex> find_obstacles(TeDatabase& ted, const PathQuery& query, b
   }
   ted.get_finder().record_other_search(2 * ted.get_graph().get_nodes().size());
   return list_obstacles(ted.get_bandwidth(), query);
+}
+
+// The far end may be the one that has the drain, or that lists the SRLG.
+bool depends_on_far_end(const Graph& graph, EdgeIndex edge, std::optional<ReasonCode> rejection) {
+  return rejection == ReasonCode::kDrained || rejection == ReasonCode::kExcludedSrlg ||
+         (rejection == ReasonCode::kDiversity && !graph.get_srlgs(edge).empty());
+}
+
+// Before a request preempts: appends the `obstacles` that may only seem to be down or drained. The record of
+// a link that has returned can wait for seconds, and a router without a copy of its log advertises a drain.
+void append_uncertain_links(TeDatabase& ted, const PathQuery& query, const Setup& setup,
+                            std::span<const EdgeIndex> obstacles, std::vector<EdgeIndex>& edges) {
+  const Graph& graph = ted.get_graph();
+  const EdgeFilter filter(ted.get_bandwidth(), query);
+  const TimePoint since = setup.round.confirmation_start;
+  const auto lacks_report = [&](EdgeIndex edge) {
+    return ted.get_ledger_queries().find_report(edge, since) == nullptr;
+  };
+  for (const EdgeIndex edge : obstacles) {
+    if (filter.assess_edge(edge).rejection == ReasonCode::kDrained) {
+      std::ranges::copy_if(std::array{edge, graph.get_edge(edge).reverse}, std::back_inserter(edges),
+                           [&](EdgeIndex direction) {
+                             return lacks_report(direction) || has_unknown_drains(ted, direction, since);
+                           });
+    } else if (!graph.get_edge(edge).is_usable &&
+               graph.get_details(edge).reservable_mbps >= query.bandwidth_mbps &&
+               !filter.find_restriction(edge) && (lacks_report(edge) || is_coming_up(ted, setup, edge))) {
+      edges.push_back(edge);
+    }
+  }
 }
 
 // With `accepts_unknown_drains`, a router that may be drained confirms its links like any other.
@@ -115,23 +164,16 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
   for (const EdgeIndex edge : obstacles) {
     const std::optional<ReasonCode> rejection = filter.assess_edge(edge).rejection;
     if ((rejection == ReasonCode::kInsufficientBandwidth && !has_confirmed_shortage(edge)) ||
-        (is_refusal && (!has_confirmed_topology(edge, since) || is_coming_up(queries, setup, edge)))) {
+        (is_refusal && (!has_confirmed_topology(edge, since) || is_coming_up(ted, setup, edge)))) {
       edges.push_back(edge);
     }
-    // The far end may be the one that has the drain, or that lists the SRLG.
-    const bool depends_on_far_end = rejection == ReasonCode::kDrained ||
-                                    rejection == ReasonCode::kExcludedSrlg ||
-                                    (rejection == ReasonCode::kDiversity && !graph.get_srlgs(edge).empty());
     if (const EdgeIndex reverse = graph.get_edge(edge).reverse;
-        is_refusal && depends_on_far_end && !has_confirmed_topology(reverse, since)) {
+        is_refusal && depends_on_far_end(graph, edge, rejection) && !has_confirmed_topology(reverse, since)) {
       edges.push_back(reverse);
-    } else if (!is_refusal && rejection == ReasonCode::kDrained && setup.kind == SetupKind::kRequest) {
-      // A router without a copy of its log advertises a drain that it may not have.
-      std::ranges::copy_if(std::array{edge, reverse}, std::back_inserter(edges), [&](EdgeIndex direction) {
-        return queries.find_report(direction, since) == nullptr ||
-               (!accepts_unknown_drains && has_unknown_drains(ted, direction, since));
-      });
     }
+  }
+  if (!is_refusal && setup.kind == SetupKind::kRequest) {
+    append_uncertain_links(ted, query, setup, obstacles, edges);
   }
   append_side_edges(ted.get_topology_poll(), side_edges, edges);
   return edges;
@@ -147,7 +189,7 @@ std::vector<EdgeIndex> check_unstable_boundary(TeDatabase& ted, const PathQuery&
     if (ted.get_finder().is_reachable(ted.get_graph().get_edge(edge).to)) {
       return true;
     }
-    if (!is_coming_up(queries, setup, edge) &&
+    if (!is_coming_up(ted, setup, edge) &&
         (is_topology_confirmed(queries, edge, since) || has_unknown_drains(ted, edge, since))) {
       return true;
     }
@@ -179,12 +221,17 @@ std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQue
   }
   std::vector<EdgeIndex> edges = check_obstacles(ted, query, query_reason, setup, false);
   const auto may_be_drained = [&](EdgeIndex edge) { return has_unknown_drains(ted, edge, since); };
-  // Unknown drains do not matter to a query that has no path even without drains.
+  if (std::ranges::none_of(edges, may_be_drained)) {
+    return edges;
+  }
+  // Unknown drains do not matter to a query that has no path even without them.
+  const std::vector<EdgeIndex> excluded_edges = exclude_known_drains(ted, query, since);
   PathQuery undrained = query;
   undrained.allows_drained = true;
-  if (std::ranges::any_of(edges, may_be_drained) &&
-      !ted.get_finder().find_path(ted.get_bandwidth(), undrained)) {
-    return check_obstacles(ted, undrained, query_reason, setup, true);
+  undrained.excluded_edges = excluded_edges;
+  if (!ted.get_finder().find_path(ted.get_bandwidth(), undrained)) {
+    std::erase_if(edges, may_be_drained);
+    std::ranges::copy(check_obstacles(ted, undrained, query_reason, setup, true), std::back_inserter(edges));
   }
   return edges;
 }
@@ -236,12 +283,12 @@ bool is_awaiting_reports(TeDatabase& ted, const Setup& setup) {
 }
 
 bool needs_every_report(const TeDatabase& ted, const Setup& setup, LedgerQueryReason query_reason) {
-  const auto may_be_drained = [&](EdgeIndex edge) {
-    return has_unknown_drains(ted, edge, setup.round.confirmation_start);
+  const auto may_give_free_path = [&](EdgeIndex edge) {
+    return has_unknown_drains(ted, edge, setup.round.confirmation_start) || is_coming_up(ted, setup, edge);
   };
   return setup.get_policy().failure_action == FailureAction::kRefuse &&
          (query_reason == LedgerQueryReason::kRefusal ||
-          std::ranges::any_of(setup.unconfirmed_edges, may_be_drained));
+          std::ranges::any_of(setup.unconfirmed_edges, may_give_free_path));
 }
 
 CommandError make_confirmation_error(const TeDatabase& ted, std::span<const EdgeIndex> edges,

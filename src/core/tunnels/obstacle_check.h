@@ -38,7 +38,7 @@ bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex
 // Whether `setup` is in the state AwaitingLedgerReports, and a report has neither arrived nor is overdue.
 bool is_awaiting_reports(TeDatabase& ted, const Setup& setup);
 // Whether `setup` waits for its reports beyond kConfirmationTimeout: a request does before its refusal, and
-// while a router whose drains are unknown may have a free path for it.
+// while a returning link, or a router whose drains are unknown, may give it a free path.
 bool needs_every_report(const TeDatabase& ted, const Setup& setup, LedgerQueryReason query_reason);
 
 // The answer to a request whose refusal the owners of `edges` have not confirmed in time.

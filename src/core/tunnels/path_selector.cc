@@ -76,7 +76,11 @@ Selection PathSelector::select_suggested_path(const Setup& setup) const {
   query.level = AdmissionLevel::kIgnoreBandwidth;
   query.allows_drained = setup.get_policy().drain_use == DrainUse::kSavedPath && !keeps_path;
   const bool is_standby = setup.is_move() && setup.moves_standby;
+  const bool moves_pair = setup.is_move() && !setup.suggested_standby_route.empty();
+  EdgeList standby_edges =
+      moves_pair ? ted_.resolve_route(table_.get_own_id(), setup.suggested_standby_route) : EdgeList();
   if (check_path(ted_.get_bandwidth(), query, edges) ||
+      (moves_pair && check_path(ted_.get_bandwidth(), query, standby_edges)) ||
       (is_standby &&
        assess_diversity(ted_.get_graph(), setup.tunnel->active->edges, edges) != Diversity::kNode)) {
     return SearchCursor{SearchStage::kUnreserved};
@@ -87,6 +91,7 @@ Selection PathSelector::select_suggested_path(const Setup& setup) const {
   SelectedPath path = make_selected(
       setup, std::move(edges), gives_way ? AdmissionLevel::kUncongested : AdmissionLevel::kUnreservedOnly);
   path.is_standby = is_standby;
+  path.standby_edges = std::move(standby_edges);
   // A detour from a last path would take the bandwidth of others that the hold-down protects.
   if (setup.kind == SetupKind::kStart || (setup.is_restoration() && setup.has_waited())) {
     path.detour_budget = 0;

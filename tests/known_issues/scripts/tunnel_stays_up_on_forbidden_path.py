@@ -18,7 +18,8 @@ def make_route(routers, metric, srlg):
 
 
 def has_bug():
-    links = make_route("abefgz", 10, "own") + make_route("achijz", 20, "duct") + make_route("adklmz", 50, "far")
+    links = make_route("abefgz", 10, "own") + make_route("achijz", 20, "duct")
+    links += make_route("adklmz", 50, "far")
     with Lab(make_topology(links), 20580) as lab, ThreadPoolExecutor(1) as executor:
         def put_tunnel(name, bandwidth_mbps, via=None, **fields):
             hops = [{"router": via, "strict": False}] if via else []

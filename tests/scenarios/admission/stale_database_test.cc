@@ -499,6 +499,55 @@ TEST_F(LateRecords, TransitRouterWithoutItsLogCausesNoPreemption) {
   EXPECT_EQ(get_down_count("a/low"), 0);
 }
 
+TEST_F(LateRecords, TransitRouterWithoutItsLogDelaysNoVerdictThatOnlyARealDrainDecides) {
+  start_network({{"at", 100},
+                 {"tz", 100},
+                 {"az"},
+                 {"az2", 1000, 20},
+                 {"zb"},
+                 {"zc"},
+                 {"zd"},
+                 {"ze"},
+                 {"zf"},
+                 {"zg"},
+                 {"zh"},
+                 {"zi"},
+                 {"zj"}});
+  add_tunnel("a/low", {.tail_end = "z", .bandwidth_mbps = 1000});
+  set_drain({DrainKind::kLink, "az2"}, true);
+  const std::vector<ReplicaView> replicas = get_status("t").replicas;
+  for (const ReplicaView& replica : replicas) {
+    apply_action(KillRouterAction{replica.name});
+  }
+  restart_router("t", DiskChoice::kEmpty);
+  run_for(10s);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/equal", {.tail_end = "z", .bandwidth_mbps = 600})),
+            "refused: insufficient_bandwidth");
+  EXPECT_EQ(get_outcome(put_tunnel("a/high", {.tail_end = "z", .bandwidth_mbps = 600, .priority = 0})), "ok");
+
+  for (const ReplicaView& replica : replicas) {
+    apply_action(StartRouterAction{replica.name});
+  }
+}
+
+// The record of "bz2" waits for "bz3", which stays down.
+TEST_F(LateRecords, OfAReturnedLinkCauseNoPreemption) {
+  start_network({{"ab", 2000}, {"bz"}, {"bz2", 1000, 20}, {"bz3", 100, 30}});
+  add_tunnel("a/low", {.tail_end = "z", .bandwidth_mbps = 800});
+  cut_link("bz2");
+  cut_link("bz3");
+  wait_for_convergence();
+  repair_link("bz2");
+  while (!get_link("bz2").is_up) {
+    run_for(1ms);
+  }
+
+  add_tunnel("a/high", {.tail_end = "z", .bandwidth_mbps = 800, .priority = 0});
+
+  EXPECT_EQ(get_down_count("a/low"), 0);
+}
+
 // Damping holds "cz" down for 3 s. The parameter is the number of leaves: queries confirm a refusal among few
 // routers, and a poll among many.
 class DampedLink : public Scenario, public testing::WithParamInterface<int> {

@@ -95,6 +95,41 @@ TEST_F(RefusedReload, LeavesNoProtectedTunnelMoved) {
   EXPECT_THAT(get_tunnel("a/t").standby_path, ElementsAre("ac", "cz"));
 }
 
+TEST_F(RefusedReload, ReturnsNoTunnelToALinkThatItWouldCongest) {
+  add_tunnel("a/t", spec);
+  add_pinned_tunnel("b");
+  RouterSettings settings = get_simulator().get_settings("b");
+  std::ranges::find(settings.links, "bz", &LinkSettings::name)->reservable_mbps = 100;
+  const PendingReply reply = submit_command("b", Reconfigure{settings});
+  run_for(100ms);
+
+  set_load("bz", 500);
+  ASSERT_EQ(get_outcome(wait_for_reply(reply)), "refused");
+  run_for(20s);
+
+  EXPECT_EQ(get_events("a/t").size(), 2);
+}
+
+// Each new path shares a router with the other old one.
+TEST_F(Scenario, RefusedReloadReturnsBothPathsOfATunnelTogether) {
+  start_network(
+      {{"sa"}, {"at"}, {"sb"}, {"bc"}, {"ct"}, {"ac", 1000, 35}, {"bd", 1000, 11}, {"dt", 1000, 11}, {"az"}});
+  add_tunnel("s/t", {.tail_end = "t", .bandwidth_mbps = 400, .protection = Protection::kStandby});
+  add_tunnel("a/pinned", {.tail_end = "z", .bandwidth_mbps = 500});
+  wait_for_convergence();
+  RouterSettings settings = get_simulator().get_settings("a");
+  for (const char* link : {"at", "az"}) {
+    std::ranges::find(settings.links, link, &LinkSettings::name)->reservable_mbps = 100;
+  }
+
+  ASSERT_EQ(get_outcome(run_command("a", Reconfigure{settings})), "refused");
+  ASSERT_THAT(get_path("s/t"), ElementsAre("sb", "bd", "dt"));
+  run_for(3s);
+
+  EXPECT_THAT(get_path("s/t"), ElementsAre("sa", "at"));
+  EXPECT_THAT(get_tunnel("s/t").standby_path, ElementsAre("sb", "bc", "ct"));
+}
+
 TEST_F(RefusedReload, IsRolledBackAcrossARestartOfTheHeadEnd) {
   add_tunnel("a/t", spec);
   add_pinned_tunnel("b");
