@@ -63,7 +63,7 @@ The second case also covers the replacement of one of two unreachable replicas, 
 
 ## Costs
 
-- **A router that reaches none of its witnesses stays not ready after a crash or a stop,** unless at most one other router is unreachable. It signals and forwards its saved tunnels meanwhile, and `router restart` needs no witness.
+- **A router that reaches none of its witnesses stays not ready after a crash or a stop,** unless known records show that at most one other router is unreachable. It signals and forwards its saved tunnels meanwhile, and `router restart` needs no witness.
   The checkers' rule for readiness had to admit exactly this case, which 10 of 1,500 seeds of `sim explore` reach.
 - A start is ready only after the first adjacency to a witness, or one poll.
 - A change that former replicas may miss takes one flood and a second epoch longer. It waits for a dead witness, or one of release 0.3.0, until that or enough former replicas return, or the operator runs `recover`.

@@ -135,9 +135,12 @@ bool CatchUp::needs_successor_census() const {
 }
 
 bool CatchUp::can_complete_census() const {
-  // A router without a record may hide others, but one alone does so only if it is a cut vertex. That
-  // holds for an only neighbor until its link is up, so none is excused while the router still connects.
-  const std::size_t max_missing_count = is_connecting() ? 0 : 1;
+  // A router without a record may hide others, but one alone does so only if it is a cut vertex. That holds
+  // for an only neighbor until its link is up, and for one that hides a witness.
+  const LogHeader& staged = own_copy_.get_header();
+  const bool is_witness_hidden = !witnesses_.has_read_witness(staged) &&
+                                 !subtract_names(staged.witnesses.current, unread_routers_.all).empty();
+  const std::size_t max_missing_count = is_connecting() || is_witness_hidden ? 0 : 1;
   return unread_routers_.adjacent.empty() ||
          (!needs_full_census() && unread_routers_.missing_record_count <= max_missing_count &&
           subtract_names(unread_routers_.all, membership_.get_active_replicas()).size() <= 1);

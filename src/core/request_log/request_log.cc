@@ -255,10 +255,9 @@ bool RequestLog::can_complete_census() const {
 }
 
 std::vector<std::string> RequestLog::list_unread_witnesses() const {
-  CatchUp& catch_up = owner_->get_catch_up();
-  return catch_up.get_witnesses().has_read_witness(owner_->get_copy().get_header())
-             ? ReplicaNames()
-             : catch_up.list_usable_witnesses();
+  const LogHeader& staged = owner_->get_copy().get_header();
+  return owner_->get_catch_up().get_witnesses().has_read_witness(staged) ? ReplicaNames()
+                                                                         : staged.witnesses.current;
 }
 
 void RequestLog::handle_witness_read(const std::string& router) {

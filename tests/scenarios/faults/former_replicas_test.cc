@@ -274,6 +274,28 @@ TEST_F(DistantWitnesses, AreAddedOnceAReplicaListsThem) {
   expect_start_to_need_witness();
 }
 
+TEST_F(DistantWitnesses, AreNotHiddenByACutVertexWithoutARecord) {
+  isolate_routers({"b", "c"});
+  const RouterSettings first_settings = get_simulator().get_settings("a");
+  apply_action(SnapshotDiskAction{"a"});
+  set_replicas({"e", "c", "d"});
+  set_replicas({"e", "f", "d"});
+  add_tunnel("a/second", {.tail_end = "f", .bandwidth_mbps = 10});
+  kill_routers({"a", "d"});
+  get_network().partition_management_network({});
+  get_simulator().edit_settings(first_settings);
+  apply_action(StartRouterAction{"a", DiskChoice::kSnapshot});
+  run_for(30s);
+  ASSERT_THAT(get_status("a").not_ready_reason, HasSubstr("one of the witnesses e, f,"));
+
+  kill_routers({"a"});
+  get_simulator().edit_settings(make_settings({"e", "f", "d"}));
+  repair_link("ab");
+  start_routers({"a", "d"});
+  run_for(8s);
+  EXPECT_TRUE(find_tunnel("a/second"));
+}
+
 TEST_F(DistantWitnesses, OutlastAStartWithoutTheirReplica) {
   get_network().partition_management_network({"d"});
   restart_router("a");
