@@ -195,6 +195,12 @@ bool PathRecovery::keeps_standby(const Tunnel& tunnel, const Target& target,
          });
 }
 
+bool PathRecovery::can_move_active(const Tunnel& tunnel, const Target& target,
+                                   std::span<const Target> targets, const LinkClaim& claim) const {
+  return keeps_standby(tunnel, target, targets) ||
+         (claim.is_release_useful && can_release(tunnel, LspRole::kStandby, claim.release_priority));
+}
+
 bool PathRecovery::visit_lost_tunnel(Tunnel& tunnel) {
   TimePoint& complete_since = reviews_.lost.at(tunnel.id);
   if (tunnel.earlier_paths.routes.empty() || (tunnel.active && !tunnel.lacks_standby()) ||
@@ -284,11 +290,8 @@ bool PathRecovery::visit_displaced_tunnel(Tunnel& tunnel) {
       moves_standby = is_diverse_from_active(tunnel, target);
       claim = moves_standby || is_active_displaced ? find_claim(*standby, target.edges) : nullptr;
     }
-    if (claim == nullptr || target.is_degraded) {
-      continue;
-    }
-    if (!moves_standby && !keeps_standby(tunnel, target, targets) &&
-        !(claim->is_release_useful && can_release(tunnel, LspRole::kStandby, claim->release_priority))) {
+    if (claim == nullptr || target.is_degraded ||
+        (!moves_standby && !can_move_active(tunnel, target, targets, *claim))) {
       continue;
     }
     is_waiting = true;

@@ -57,6 +57,9 @@ class PathRecovery : HeadEndPart {
   // Whether the present standby, or another one of `targets`, can protect an active LSP on `target`.
   [[nodiscard]] bool keeps_standby(const Tunnel& tunnel, const Target& target,
                                    std::span<const Target> targets) const;
+  // The same, or `claim` permits the loss of the standby.
+  [[nodiscard]] bool can_move_active(const Tunnel& tunnel, const Target& target,
+                                     std::span<const Target> targets, const LinkClaim& claim) const;
   // Returns the covered claim for a link of `lsp` that is not among `kept_edges`, or nullptr.
   [[nodiscard]] LinkClaim* find_claim(const Lsp& lsp, std::span<const EdgeIndex> kept_edges) const;
   void recover_down_tunnel(Tunnel& tunnel, std::span<const Target> targets);

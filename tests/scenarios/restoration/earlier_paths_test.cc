@@ -150,8 +150,9 @@ TEST_F(EarlierPath, ThroughARouterThatStaysDownIsGivenUp) {
   start_network(make_diamond());
   add_tunnel("a/bank", {.tail_end = "d", .bandwidth_mbps = 600});
   wait_for_convergence();
-  kill_routers("abcd");
-  start_routers("acd");
+  kill_routers("ab");
+  run_for(2s);
+  start_routers("a");
   wait_for_convergence();
   EXPECT_THAT(get_path("a/bank"), ElementsAre("ac", "cd"));
 }
@@ -161,8 +162,11 @@ TEST_F(EarlierPath, ThroughARouterThatStaysDownIsGivenUpBeforeARequestTakesTheOt
   const TunnelSpec spec{.tail_end = "d", .bandwidth_mbps = 600};
   add_tunnel("a/saved", spec);
   wait_for_convergence();
-  kill_routers("abcde");
-  start_routers("acde");
+  kill_routers("a");
+  run_for(1s);
+  kill_routers("b");
+  run_for(2s);
+  start_routers("a");
   run_for(3s);
   ASSERT_FALSE(get_tunnel("a/saved").is_up);
   EXPECT_EQ(get_outcome(put_tunnel("a/new", spec)), "refused: insufficient_bandwidth");
