@@ -21,7 +21,7 @@ Only the last was built.
 - **An empty file must never overwrite a copy.** So nothing is sent before the first commit of a session, and a session on a missing or old file starts only after half of the replicas have answered. That half meets every majority. An intact file waits only for the replicas that have had a session. My first version forgot a replica with its connection, and [lost records](bugs/old_outage_file_overwrites_copies.md).
 - **The heartbeat had to travel too.** An idle file had no transaction for weeks, so its copy would have called those weeks unknown. An empty transaction every 30 s needs no second mechanism. One more follows each change, since a change is up to 1.9 s ahead of the time that its pass vouches for.
 - **An outage in that overlap** was listed, but counted as unknown. The router's unknown time now starts after the last stored outage, and the time before it is unknown only for each tunnel, which yields to outages.
-- **A restart waits for the running job,** since `execve` waits for a thread that syncs. So a transfer syncs each chunk, and a restart cancels a long check.
+- **A restart waits for a running write of a copy,** since `execve` waits for a thread that syncs. So a transfer syncs each chunk, and a restart cancels a long check.
 
 ## What remains
 

@@ -40,7 +40,7 @@ OutageChannel OutageReplication::make_channel(bool is_owner) {
                 host_.send_session_frame(is_owner ? SessionId{name, peer} : SessionId{peer, name},
                                          kOutageFramePrefix + frame);
               },
-          .submit_job = [this](OutageJob job) { jobs_.push_back(std::move(job)); }};
+          .submit_job = [this, is_owner](OutageJob job) { jobs_.emplace_back(std::move(job), !is_owner); }};
 }
 
 bool OutageReplication::handle_session_event(const SessionId& session, StreamEvent::Kind kind,
@@ -80,7 +80,8 @@ void OutageReplication::run_due_work(TimePoint now) {
   }
   is_canceled_ = host_.get_router().is_preparing_restart() && !replicator_.is_comparing();
   if (!is_canceled_ && !std::exchange(is_job_running_, true)) {
-    worker_.submit_job([this, job = std::move(jobs_.front())] {
+    is_replica_job_ = jobs_.front().second;
+    worker_.submit_job([this, job = std::move(jobs_.front().first)] {
       return [this, finish_job = job(is_canceled_)] {
         is_job_running_ = false;
         finish_job();

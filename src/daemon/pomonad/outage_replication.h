@@ -28,7 +28,8 @@ class OutageReplication : private RouterHost::SessionObserver {
   [[nodiscard]] TimePoint get_next_deadline() const {
     return jobs_.empty() || is_job_running_ || is_canceled_ ? replicator_.get_next_deadline() : TimePoint();
   }
-  [[nodiscard]] bool is_job_running() const { return is_job_running_; }
+  // The end of the process would wait for such a job. The owner syncs only during a comparison.
+  [[nodiscard]] bool is_syncing() const { return is_job_running_ && is_replica_job_; }
 
  private:
   bool handle_session_event(const SessionId& session, StreamEvent::Kind kind, std::string_view data) override;
@@ -41,8 +42,9 @@ class OutageReplication : private RouterHost::SessionObserver {
   OutageCopyHost copy_host_;
   std::set<std::string> unanswered_replicas_;  // Their present connection has not accepted a hello.
   TimePoint next_expiry_time_;
-  std::deque<OutageJob> jobs_;
+  std::deque<std::pair<OutageJob, bool>> jobs_;  // Each with its `is_replica_job_`.
   bool is_job_running_ = false;
+  bool is_replica_job_ = false;
   std::atomic<bool> is_canceled_ = false;
   BackgroundWorker worker_;
 };

@@ -97,7 +97,7 @@ bool RecordService::flush_records(TimePoint time) {
       replication_.get_replicator().is_comparing() && !host_.get_router().find_read_error();
   flush_time_ = is_comparing ? read_monotonic_clock() : time;
   return flush_time_ <= pass_start_ && !is_pass_running_ && writer_state_.batch_count == 0 &&
-         !replication_.is_job_running();
+         !replication_.is_syncing();
 }
 
 void RecordService::handle_takeover() {
