@@ -5,8 +5,25 @@ namespace {
 
 // They vary the path of a setup that preempts, and so its victims.
 constexpr int kGuardRunCount = 16;
+// A plan checks many states, so each gets about 50 ms of searches.
+constexpr RunLimits kRaceLimits{.max_effort = kMaxPredictionEffort / 20,
+                                .max_contended_effort = kMaxPredictionEffort / 20,
+                                .min_run_count = 2};
+constexpr std::uint32_t kMaxRaceRunCount = 64;
+constexpr int kMaxRacePassCount = 3;
 
 }  // namespace
+
+std::optional<TunnelIndex> PreemptionGuard::Forecast::find_new_victim(const Forecast& earlier) const {
+  for (const auto runs : {&Forecast::nominal, &Forecast::possible}) {
+    for (const auto& preemption : this->*runs) {
+      if (!(earlier.*runs).contains(preemption)) {
+        return preemption.second;
+      }
+    }
+  }
+  return std::nullopt;
+}
 
 PreemptionGuard::Verdict PreemptionGuard::try_setup(TunnelIndex index, SetupKind kind,
                                                     const TunnelView* view) {
@@ -35,21 +52,20 @@ PreemptionGuard::Verdict PreemptionGuard::try_setup(TunnelIndex index, SetupKind
   return verdict;
 }
 
-void PreemptionGuard::try_deletions(std::span<const TunnelIndex> indexes) {
-  head_ends_.start_ordered_run();
-  for (const TunnelIndex index : indexes) {
-    head_ends_.replace_request(index, *model_.get_tunnels()[index].view, /*is_saved=*/false);
-  }
+bool PreemptionGuard::has_released_bandwidth() const {
+  return has_kept_release_ ||
+         std::ranges::any_of(head_ends_.get_changed_tunnels(), [this](TunnelIndex index) {
+           return !model_.get_tunnels()[index].edges.empty();
+         });
 }
 
-std::optional<TunnelIndex> PreemptionGuard::try_restorations(std::span<const TunnelIndex> indexes) {
-  if (std::ranges::all_of(head_ends_.get_changed_tunnels(),
-                          [this](TunnelIndex index) { return model_.get_tunnels()[index].edges.empty(); })) {
-    return std::nullopt;  // Nothing was released.
+std::optional<TunnelIndex> PreemptionGuard::try_restorations() {
+  if (!has_released_bandwidth()) {
+    return std::nullopt;
   }
-  for (const TunnelIndex index : indexes) {
+  for (const TunnelIndex index : head_ends_.list_down_tunnels()) {
     if (const ModelTunnel& tunnel = head_ends_.get_model().get_tunnels()[index];
-        !tunnel.is_saved || !tunnel.edges.empty()) {
+        tunnel.view->spec.priority == kLowestPriority || !tunnel.edges.empty()) {
       continue;
     }
     if (const auto victim = run_setup({index}).guarded_victim) {
@@ -65,8 +81,12 @@ PreemptionGuard::Verdict PreemptionGuard::run_setup(const ModelSetup& setup, Old
   const std::vector<EdgeIndex> old_edges =
       old_path == OldPath::kHeld ? tunnel.list_held_edges() : std::vector<EdgeIndex>();
   const Mbps old_mbps = tunnel.view->spec.bandwidth_mbps;
-  Verdict verdict{head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly) ||
-                  head_ends_.set_up_path(setup, AdmissionLevel::kPreempt)};
+  Verdict verdict{.has_path = head_ends_.set_up_path(setup, AdmissionLevel::kUnreservedOnly)};
+  verdict.preempts = !verdict.has_path && head_ends_.set_up_path(setup, AdmissionLevel::kPreempt);
+  verdict.has_path |= verdict.preempts;
+  if (!verdict.has_path && setup.kind == SetupKind::kBackupRequest) {
+    head_ends_.replace_request(setup.index, *setup.request->view);
+  }
   std::map<EdgeIndex, Mbps> held_mbps;
   for (const EdgeIndex edge : old_edges) {
     held_mbps[edge] =
@@ -95,6 +115,49 @@ std::optional<TunnelIndex> PreemptionGuard::restore_victims() {
   return std::nullopt;
 }
 
+PreemptionGuard::Forecast PreemptionGuard::predict_restorations() {
+  head_ends_.restart();
+  std::vector<TunnelIndex> indexes = head_ends_.list_down_tunnels();
+  Forecast forecast;
+  run_race(indexes, forecast.nominal);
+  forecast.possible = forecast.nominal;
+  for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
+    if (const ModelTunnel& tunnel = model_.get_tunnels()[index];
+        !tunnel.edges.empty() && (tunnel.lacks_standby() || head_ends_.is_on_drain(index))) {
+      indexes.push_back(index);
+    }
+  }
+  // The restorations of the highest priority lose every race in the second run.
+  std::ranges::reverse(indexes);
+  head_ends_.start_ordered_run();
+  run_race(indexes, forecast.possible);
+  for (std::mt19937 random;
+       head_ends_.start_random_run(kRaceLimits) && head_ends_.get_random_run_count() <= kMaxRaceRunCount;) {
+    std::ranges::shuffle(indexes, random);
+    run_race(indexes, forecast.possible);
+  }
+  return forecast;
+}
+
+void PreemptionGuard::run_race(std::span<const TunnelIndex> indexes, Preemptions& preemptions) {
+  for (int pass = 0; pass < kMaxRacePassCount; ++pass) {
+    for (const TunnelIndex index : indexes) {
+      const ModelTunnel& tunnel = head_ends_.get_model().get_tunnels()[index];
+      if (tunnel.edges.empty()) {
+        if (const auto victim = run_setup({index}).guarded_victim) {
+          preemptions.emplace(index, *victim);
+        }
+      } else if (!(head_ends_.is_on_drain(index) && head_ends_.move_tunnel(index, SetupKind::kDrainMove)) &&
+                 tunnel.lacks_standby()) {
+        head_ends_.build_standby(index);
+      }
+    }
+    if (head_ends_.take_path_changes().empty()) {
+      return;
+    }
+  }
+}
+
 void PreemptionGuard::build_standbys() {
   head_ends_.start_ordered_run();
   for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
@@ -117,6 +180,7 @@ bool PreemptionGuard::move_off_drains() {
 }
 
 void PreemptionGuard::keep_run() {
+  has_kept_release_ = has_released_bandwidth();
   for (const TunnelIndex index : head_ends_.get_changed_tunnels()) {
     model_.set_path(index, {});
   }

@@ -20,6 +20,13 @@ std::vector<std::string> find_path_or_none(const TunnelPaths& paths, const Tunne
   return path == paths.end() ? std::vector<std::string>() : path->second;
 }
 
+// Whether a path that fits `requested` also fits `saved`.
+bool fits_same_paths(TunnelSpec saved, const TunnelSpec& requested) {
+  saved.bandwidth_mbps = std::max(saved.bandwidth_mbps, requested.bandwidth_mbps);
+  saved.priority = requested.priority;
+  return !needs_new_lsp(saved, requested);
+}
+
 struct RestoredRow {
   std::size_t index = 0;
   TunnelName name;
@@ -30,7 +37,6 @@ struct RestoredRow {
   bool has_been_up = false;
   bool has_been_on_path = false;
   bool has_been_on_standby_path = false;
-  bool has_been_swapped = false;
   std::optional<Duration> move_time;  // Of the last request, if the tunnel was down.
 };
 
@@ -58,6 +64,10 @@ class PathRestorer {
   // `must_wait` says that a missing path may come up without any request.
   void restore_paths(const std::set<TunnelName>& held_tunnels, bool must_wait) {
     holds_.adopt_holds(held_tunnels);
+    if (!held_tunnels.empty()) {
+      target_.sleep_for(
+          kPollInterval);  // A reservation whose teardown is under way would seem to block them.
+    }
     Duration change_time = target_.get_elapsed_time();
     int stalled_round_count = 0;
     for (int stall_count = 0; stall_count < kMaxStallCount; target_.sleep_for(kPollInterval)) {
@@ -147,7 +157,8 @@ class PathRestorer {
     row.is_missing = lacks_standby || (!view.is_up && !routes.path.empty());
     row.goal.must_return =
         job_.options.returns_to_paths && !(row.has_been_on_path && row.has_been_on_standby_path);
-    row.goal.may_swap = view.is_up && view.spec == row.goal.request->spec && !row.has_been_swapped &&
+    row.goal.may_swap = view.is_up && view.spec == row.goal.request->spec &&
+                        !results_.swapped_tunnels.contains(row.name) &&
                         (job_.options.returns_to_paths || !row.goal.is_working);
     if (view.is_up) {
       results_.down_reasons.erase(row.index);
@@ -172,7 +183,24 @@ class PathRestorer {
         goals.push_back(row.goal);
       }
     }
-    return plan_releases(network, goals);
+    ReleasePlan plan = plan_releases(network, goals);
+    return plan.is_empty() && allow_swaps_before_writes(goals) ? plan_releases(network, goals) : plan;
+  }
+
+  // A refused row may need a swap of its own tunnel, which then swaps with its saved values. Returns whether
+  // there is such a row.
+  bool allow_swaps_before_writes(std::span<RestoreGoal> goals) const {
+    bool has_changed = false;
+    for (RestoreGoal& goal : goals) {
+      const RestoredRow& row = rows_.at({goal.request->head_end, goal.request->name});
+      if (const auto tunnel = tunnels_.find(row.name);
+          job_.options.returns_to_paths && is_refused(row) && !results_.swapped_tunnels.contains(row.name) &&
+          tunnel != tunnels_.end() && tunnel->second.is_up &&
+          fits_same_paths(tunnel->second.spec, goal.request->spec)) {
+        has_changed = goal.may_swap = true;
+      }
+    }
+    return has_changed;
   }
 
   void execute_plan(ReleasePlan plan) {
@@ -181,7 +209,7 @@ class PathRestorer {
       holds_.hold_paths(plan.released_tunnels, plan.released_standbys);
     }
     for (const TunnelName& name : std::views::keys(plan.swaps)) {
-      rows_.at(name).has_been_swapped = true;
+      results_.swapped_tunnels.insert(name);
       rows_.at(name).move_time = target_.get_elapsed_time();
     }
     if (is_held && !plan.swaps.empty()) {

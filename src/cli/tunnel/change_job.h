@@ -25,6 +25,7 @@ struct ChangeResults {
   // By row index, for tunnels that are up without the standby path that they have in the backup.
   std::map<std::size_t, std::string> standby_reasons;
   std::set<TunnelName> victims;          // Preempted by the rows.
+  std::set<TunnelName> swapped_tunnels;  // None swaps twice.
   std::set<std::size_t> uncertain_rows;  // Of a dry run: the real run may give another verdict.
   // With ChangeOptions::returns_to_paths, the tunnels that are up, but have not returned to their paths.
   std::vector<TunnelName> off_path_tunnels;

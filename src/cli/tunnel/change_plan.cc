@@ -258,7 +258,8 @@ class ChangePlanner {
     for (Change& change : changes_) {
       const TunnelRequest& request = rows_[change.submission.row_index].request;
       const bool is_own_working = is_working({request.head_end, request.name}, network_, options_);
-      if (needs_path(request, network_) && (is_own_working || request.spec.priority < lowest_priority)) {
+      if (needs_path(request, network_) &&
+          (is_own_working || request.spec.priority < lowest_priority || !plan_.held_tunnels.empty())) {
         change.submission.mode = RestoreMode::kFreePathOnly;
       }
     }

@@ -44,6 +44,7 @@ struct Submission {
   std::uint64_t expected_revision = kNoRevision;
   bool holds_down = false;  // The tunnel is saved without a path: see RestoreOptions::hold_down.
   RestoreMode mode = RestoreMode::kAlwaysSave;
+  bool is_checked = false;  // choose_restore_modes has found the write to be safe for the working tunnels.
 
   bool operator==(const Submission&) const = default;
 };

@@ -102,7 +102,7 @@ class ChangeSubmitter {
   }
 
   // Returns whether it has written a row.
-  bool repeat_refused_restores() {
+  bool repeat_refused_restores(bool allows_preemption) {
     std::vector<std::vector<Submission>> waves = plan_.waves;
     for (std::vector<Submission>& wave : waves) {
       std::erase_if(wave, [this](const Submission& submission) {
@@ -110,7 +110,7 @@ class ChangeSubmitter {
                submission.omits_partner;
       });
     }
-    choose_restore_modes(target_, job_, waves, results_);
+    choose_restore_modes(target_, job_, allows_preemption, waves, results_);
     repeat_waves(waves);
     return !std::ranges::all_of(waves, &std::vector<Submission>::empty);
   }
@@ -122,13 +122,12 @@ class ChangeSubmitter {
     return {plan_.rows[row_index].request.head_end, plan_.rows[row_index].request.name};
   }
 
-  // What a saved tunnel releases may let a held one preempt. So its row waits for plan_releases, which checks
-  // that.
+  // A held tunnel may preempt with the help of what a row releases, or because a row has taken its free path.
+  // So the first write waits for plan_releases, which checks that.
   [[nodiscard]] bool must_defer(const Submission& submission) const {
-    const auto saved = network_.tunnels.find(get_tunnel_name(submission.row_index));
     return submission.mode == RestoreMode::kFreePathOnly && !plan_.held_tunnels.empty() &&
            !submission.omits_partner && !provisional_revisions_.contains(submission.row_index) &&
-           saved != network_.tunnels.end() && saved->second.is_up;
+           !submission.is_checked;
   }
 
   // A row whose new partner was refused is invalid.
@@ -463,8 +462,12 @@ ChangeResults submit_changes(ChangeTarget& target, ChangeJob& job, RouterErrors&
   late_deletions = choose_safe_deletions(target, job, std::move(late_deletions), submitter.get_results());
   submit_in_waves(late_deletions,
                   [&](std::span<const TunnelName> wave) { submitter.submit_deletions(wave); });
-  if (submitter.repeat_refused_restores() || !late_deletions.empty()) {
-    return_blockers_to_paths(target, job, {}, submitter.get_results(), unanswered);
+  // The victims of a write depend on what the others release and take, so those with free paths go first.
+  for (const bool allows_preemption : {false, true}) {
+    if (submitter.repeat_refused_restores(allows_preemption) || !late_deletions.empty()) {
+      return_blockers_to_paths(target, job, {}, submitter.get_results(), unanswered);
+    }
+    late_deletions.clear();
   }
   return std::move(submitter.get_results());
 }

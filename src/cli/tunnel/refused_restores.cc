@@ -20,35 +20,22 @@ std::set<TunnelIndex> list_working_tunnels(const NetworkModel& model, const Chan
   return indexes;
 }
 
-// In the order of their setups.
-std::vector<TunnelIndex> list_held_tunnels(const NetworkModel& model, const ChangeJob& job) {
-  std::vector<TunnelIndex> indexes;
-  for (const TunnelName& name : job.plan.held_tunnels) {
-    if (const auto index = model.find_tunnel(name.head_end, name.name)) {
-      indexes.push_back(*index);
-    }
-  }
-  model.sort_for_setup(indexes);
-  return indexes;
-}
-
 std::string describe_victim(const NetworkModel& model, TunnelIndex index) {
   const TunnelName name = model.get_tunnels()[index].get_name();
   return fmt::format("{}/{}, which is up and was up in the backup", name.head_end, name.name);
 }
 
-// Returns the first verdict with a guarded victim, or else the last one, and whether it is a victim of
-// `down_tunnels`.
+// Returns the first verdict with a guarded victim, or else the last one, and whether it is the victim of
+// a down tunnel.
 std::pair<PreemptionGuard::Verdict, bool> try_row(std::span<PreemptionGuard* const> guards, TunnelIndex index,
-                                                  SetupKind kind, const TunnelView& view,
-                                                  std::span<const TunnelIndex> down_tunnels) {
+                                                  SetupKind kind, const TunnelView& view) {
   PreemptionGuard::Verdict verdict;
   for (PreemptionGuard* guard : guards) {
     verdict = guard->try_setup(index, kind, &view);
     if (verdict.guarded_victim) {
       return {verdict, false};
     }
-    verdict.guarded_victim = guard->try_restorations(down_tunnels);
+    verdict.guarded_victim = guard->try_restorations();
     if (verdict.guarded_victim) {
       return {verdict, true};
     }
@@ -71,10 +58,13 @@ std::vector<TunnelName> choose_safe_deletions(ChangeTarget& target, const Change
     return deletions;
   }
   const ReportedNetwork network = target.read_network();
-  const NetworkModel model(network);
+  NetworkModel model(network);
   const std::set<TunnelIndex> working_tunnels = list_working_tunnels(model, job);
-  const std::vector<TunnelIndex> down_tunnels = list_held_tunnels(model, job);
-  PreemptionGuard guard(model, [&](TunnelIndex index) { return working_tunnels.contains(index); });
+  const auto predict_restorations = [&](const NetworkModel& state) {
+    return PreemptionGuard(state, [&](TunnelIndex index) { return working_tunnels.contains(index); })
+        .predict_restorations();
+  };
+  const PreemptionGuard::Forecast initial_forecast = predict_restorations(model);
   std::vector<TunnelIndex> indexes;
   for (const TunnelName& name : deletions) {
     results.deletion_errors.erase(name);
@@ -86,10 +76,13 @@ std::vector<TunnelName> choose_safe_deletions(ChangeTarget& target, const Change
   for (std::vector<std::span<const TunnelIndex>> parts = {indexes}; !parts.empty();) {
     const std::span<const TunnelIndex> part = parts.back();
     parts.pop_back();
-    guard.try_deletions(part);
-    if (const auto victim = guard.try_restorations(down_tunnels); !victim) {
-      guard.try_deletions(part);
-      guard.keep_run();
+    NetworkModel trial = model;
+    for (const TunnelIndex index : part) {
+      trial.set_path(index, {});
+      trial.replace_request(index, *model.get_tunnels()[index].view, /*is_saved=*/false);
+    }
+    if (const auto victim = predict_restorations(trial).find_new_victim(initial_forecast); !victim) {
+      model = std::move(trial);
     } else if (part.size() > 1) {
       parts.insert(parts.end(), {part.subspan(part.size() / 2), part.first(part.size() / 2)});
     } else {
@@ -102,7 +95,7 @@ std::vector<TunnelName> choose_safe_deletions(ChangeTarget& target, const Change
   return deletions;
 }
 
-void choose_restore_modes(ChangeTarget& target, const ChangeJob& job,
+void choose_restore_modes(ChangeTarget& target, const ChangeJob& job, bool allows_preemption,
                           std::vector<std::vector<Submission>>& waves, ChangeResults& results) {
   std::vector<TunnelView> views;
   for (const Submission& submission : waves | std::views::join) {
@@ -126,7 +119,6 @@ void choose_restore_modes(ChangeTarget& target, const ChangeJob& job,
   if (drained_guard.move_off_drains()) {
     guards.insert(guards.begin(), &drained_guard);
   }
-  const std::vector<TunnelIndex> down_tunnels = list_held_tunnels(model, job);
   auto next_view = views.begin();
   for (std::vector<Submission>& wave : waves) {
     standby_guard.build_standbys();
@@ -135,17 +127,26 @@ void choose_restore_modes(ChangeTarget& target, const ChangeJob& job,
       const TunnelIndex index = model.find_tunnel(view.head_end, view.name).value();
       const bool must_stay_up = working_tunnels.contains(index);
       const SetupKind kind = must_stay_up ? SetupKind::kRequest : SetupKind::kBackupRequest;
-      const auto [verdict, is_indirect] = try_row(guards, index, kind, view, down_tunnels);
+      const auto [verdict, is_indirect] = try_row(guards, index, kind, view);
       std::string& message = results.row_errors.at(submission.row_index).message;
+      const bool has_free_path = verdict.has_path && !verdict.preempts;
+      if (!allows_preemption && (!has_free_path || verdict.guarded_victim)) {
+        continue;
+      }
       if (verdict.guarded_victim) {
         message += fmt::format("; it would {}preempt {}", is_indirect ? "let a down tunnel " : "",
                                describe_victim(model, *verdict.guarded_victim));
       } else if (must_stay_up && !verdict.has_path) {
         message += "; the tunnel is up, so it was kept as it is";
       } else {
+        guard.try_setup(index, kind, &view);  // Later rows may overtake the restorations.
         guard.keep_run();
         keep_run_with_standbys(standby_guard, view.spec);
-        submission.mode = must_stay_up ? RestoreMode::kOrdinary : RestoreMode::kAlwaysSave;
+        submission.is_checked = true;
+        // If a race takes the free path, the head-end refuses the row, and does not preempt.
+        if (!has_free_path) {
+          submission.mode = must_stay_up ? RestoreMode::kOrdinary : RestoreMode::kAlwaysSave;
+        }
         wave.push_back(submission);
       }
     }

@@ -8,8 +8,9 @@
 namespace pomona {
 
 // `waves` has the rows that RestoreMode::kFreePathOnly has refused. This sets the mode of each that may be
-// written. It removes the others, and adds the cause to their errors in `results`.
-void choose_restore_modes(ChangeTarget& target, const ChangeJob& job,
+// written. Without `allows_preemption`, only a row with a free path may. It removes the others, and with
+// `allows_preemption` adds the cause to their errors in `results`.
+void choose_restore_modes(ChangeTarget& target, const ChangeJob& job, bool allows_preemption,
                           std::vector<std::vector<Submission>>& waves, ChangeResults& results);
 
 // Returns those of `deletions` that let none of `job.plan.held_tunnels` preempt a working tunnel. Each of the

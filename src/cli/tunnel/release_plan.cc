@@ -1,5 +1,7 @@
 #include "cli/tunnel/release_plan.h"
 
+#include <ranges>
+
 #include "cli/tunnel/path_rearranger.h"
 #include "core/paths/path_check.h"
 #include "prediction/preemption_guard.h"
@@ -110,9 +112,9 @@ class ReleasePlanner {
         index, [&](const PathLayout& layout) { return count_returned_paths(layout) > present_count; });
   }
 
-  // Returns the tunnels that are down after `steps`, and that would preempt one whose goal `is_guarded`.
-  [[nodiscard]] std::set<TunnelIndex> list_preempting_tunnels(std::span<const Step> steps,
-                                                              bool (GoalTunnel::*is_guarded)() const) const {
+  // Predicts which of the tunnels that are down after `steps` would preempt one whose goal `is_guarded`.
+  [[nodiscard]] PreemptionGuard::Forecast predict_restorations(std::span<const Step> steps,
+                                                               bool (GoalTunnel::*is_guarded)() const) const {
     std::map<TunnelIndex, const PathLayout*> layouts;
     for (const Step& step : steps) {
       layouts[step.index] = &step.layout;
@@ -139,38 +141,24 @@ class ReleasePlanner {
       }
       planned.set_path(index, layout->edges, layout->standby_edges);
     }
-    model_.sort_for_setup(down_tunnels);
-    std::set<TunnelIndex> indexes;
-    // They race with each other, with the moves off drains and with the missing standbys.
-    enum class Order : std::uint8_t { kNominal, kAfterDrainMoves, kWorst };
-    for (const Order order : {Order::kNominal, Order::kAfterDrainMoves, Order::kWorst}) {
-      PreemptionGuard guard(planned, [&](TunnelIndex index) { return (tunnels_[index].*is_guarded)(); });
-      if (order == Order::kAfterDrainMoves && !guard.move_off_drains()) {
-        continue;
-      }
-      if (order == Order::kWorst) {
-        guard.build_standbys();
-        std::ranges::reverse(down_tunnels);
-      }
-      for (const TunnelIndex index : down_tunnels) {
-        if (guard.try_setup(index).guarded_victim) {
-          indexes.insert(index);
-        } else {
-          guard.keep_run();
-        }
-      }
-    }
-    return indexes;
+    return PreemptionGuard(std::move(planned),
+                           [&](TunnelIndex index) { return (tunnels_[index].*is_guarded)(); })
+        .predict_restorations();
+  }
+
+  [[nodiscard]] std::set<TunnelIndex> list_preempting_tunnels(const PathRearranger& rearranger) const {
+    const auto forecast = predict_restorations(rearranger.get_steps(), &GoalTunnel::is_up_in_backup);
+    const auto indexes = std::views::keys(forecast.possible);
+    return {indexes.begin(), indexes.end()};
   }
 
   // The command may stop after any round, and then every hold ends. So `steps` must not let a further tunnel
   // preempt a working one.
   bool is_safe_to_stop_after(std::span<const Step> steps) {
-    if (!initially_preempting_) {
-      initially_preempting_ = list_preempting_tunnels({}, &GoalTunnel::is_working);
+    if (!initial_forecast_) {
+      initial_forecast_ = predict_restorations({}, &GoalTunnel::is_working);
     }
-    return std::ranges::includes(*initially_preempting_,
-                                 list_preempting_tunnels(steps, &GoalTunnel::is_working));
+    return !predict_restorations(steps, &GoalTunnel::is_working).find_new_victim(*initial_forecast_);
   }
 
   // Adds all of `steps` to `safe_steps`, or else the parts that bisection finds to be safe.
@@ -206,11 +194,10 @@ class ReleasePlanner {
   PathRearranger rearrange_safely(bool allows_swaps) {
     while (true) {
       PathRearranger rearranger = rearrange_paths(allows_swaps);
-      std::set<TunnelIndex> preempting =
-          list_preempting_tunnels(rearranger.get_steps(), &GoalTunnel::is_up_in_backup);
+      std::set<TunnelIndex> preempting = list_preempting_tunnels(rearranger);
       if (!preempting.empty()) {
         return_obstacles(rearranger, preempting);
-        preempting = list_preempting_tunnels(rearranger.get_steps(), &GoalTunnel::is_up_in_backup);
+        preempting = list_preempting_tunnels(rearranger);
       }
       if (preempting.empty()) {
         return rearranger;
@@ -312,7 +299,7 @@ class ReleasePlanner {
   BandwidthView view_{model_.get_graph()};
   std::vector<GoalTunnel> tunnels_;        // By the model's index.
   std::vector<TunnelIndex> goal_indexes_;  // Of those that are up in the backup, by priority.
-  std::optional<std::set<TunnelIndex>> initially_preempting_;
+  std::optional<PreemptionGuard::Forecast> initial_forecast_;
 };
 
 }  // namespace

@@ -166,14 +166,27 @@ TEST_F(BackupRestores, RefusedRowBetweenTwoSwapsBlocksNeither) {
   EXPECT_EQ(swap_count_, 4);
 }
 
-// An expected failure: see journal/bugs/return_to_paths_cannot_swap_tunnel_with_refused_row.md.
-TEST_F(BackupRestores, StillCannotSwapATunnelWhoseIncreaseIsRefused) {
+TEST_F(BackupRestores, TunnelWhoseIncreaseIsRefusedSwapsFirst) {
   start_network({{"ad"}, {"ad2", 600}});
   place_tunnel("resized", {.tail_end = "d", .bandwidth_mbps = 900}, {"ad"});
   place_tunnel("other", large_spec_, {"ad2"});
   export_backup();
   ASSERT_TRUE(delete_tunnel("a/other"));
   place_tunnel("resized", {.tail_end = "d", .bandwidth_mbps = 500}, {"ad2"});
+  place_tunnel("other", large_spec_, {"ad"});
+  options_.returns_to_paths = true;
+  restore_backup();
+  EXPECT_TRUE(is_complete_);
+}
+
+// An expected failure: see journal/bugs/return_to_paths_cannot_swap_tunnel_with_refused_row.md.
+TEST_F(BackupRestores, StillCannotSwapATunnelWhoseRowChangesAConstraint) {
+  start_network({{"ad"}, {"ad2", 600}});
+  place_tunnel("changed", {.tail_end = "d", .bandwidth_mbps = 900, .constraints = {.max_hops = 2}}, {"ad"});
+  place_tunnel("other", large_spec_, {"ad2"});
+  export_backup();
+  ASSERT_TRUE(delete_tunnel("a/other"));
+  place_tunnel("changed", {.tail_end = "d", .bandwidth_mbps = 500}, {"ad2"});
   place_tunnel("other", large_spec_, {"ad"});
   options_.returns_to_paths = true;
   restore_backup();
@@ -421,13 +434,34 @@ TEST(KnownSeedRestores, StillLetAHeldTunnelOrASecondWritePreempt) {
   {
     const testing::ScopedFakeTestPartResultReporter reporter(&failures);
     RestoreTotals totals;
-    for (const unsigned seed : {19'730'352U, 19'730'420U, 19'731'388U, 19'732'162U, 19'732'896U}) {
+    for (const unsigned seed : {19'740'703U, 19'800'732U, 19'807'411U}) {
       RandomRestoreTrial(seed).run_trial(totals);
     }
   }
   ASSERT_GT(failures.size(), 0);
   for (int index = 0; index < failures.size(); ++index) {
     EXPECT_THAT(failures.GetTestPartResult(index).message(), HasSubstr("outages, and is"));
+  }
+}
+
+TEST(KnownSeedRestores, LetNoRowTakeTheFreePathOfAHeldTunnel) {
+  RestoreTotals totals;
+  for (const unsigned seed : {19'730'352U, 19'730'420U, 19'740'850U}) {
+    RandomRestoreTrial(seed).run_trial(totals);
+  }
+}
+
+TEST(KnownSeedRestores, WriteTheRowsWithFreePathsBeforeThoseThatPreempt) {
+  RestoreTotals totals;
+  for (const unsigned seed : {19'731'388U, 19'732'162U}) {
+    RandomRestoreTrial(seed).run_trial(totals);
+  }
+}
+
+TEST(KnownSeedRestores, ForeseeRacesOfRestorationsWithMovesAndStandbys) {
+  RestoreTotals totals;
+  for (const unsigned seed : {19'732'896U, 19'733'891U, 19'735'476U}) {
+    RandomRestoreTrial(seed).run_trial(totals);
   }
 }
 
