@@ -98,7 +98,8 @@ class StaggeredRestartTrial : public Scenario {
 };
 
 // Some layouts cannot be undone without an outage: see journal/earlier-paths.md, by which about 2% of the
-// networks lose a tunnel if all routers stop. POMONA_FIRST_SEED and POMONA_SEED_COUNT select other seeds.
+// networks lose a tunnel if all routers stop, and 13% if half of them do. POMONA_FIRST_SEED and
+// POMONA_SEED_COUNT select other seeds.
 TEST(StaggeredRestart, OfAllRoutersRarelyLeavesATunnelDown) {
   const unsigned first_seed = read_seed_setting("POMONA_FIRST_SEED", 0);
   const unsigned seed_count = read_seed_setting("POMONA_SEED_COUNT", 192);
@@ -111,6 +112,7 @@ TEST(StaggeredRestart, OfAllRoutersRarelyLeavesATunnelDown) {
   }
   fmt::print("a tunnel stayed down with the seeds {}\n", fmt::join(incomplete_seeds, " "));
   EXPECT_LE(std::ranges::count_if(incomplete_seeds, restarts_all_routers), seed_count / 24);
+  EXPECT_LE(std::ranges::count_if(incomplete_seeds, std::not_fn(restarts_all_routers)), seed_count / 14);
 }
 
 }  // namespace
