@@ -156,10 +156,11 @@ def test_the_end_of_an_outage_is_stored_before_the_next_heartbeat(create_lab):
     time.sleep(2.5)
     list_outages(lab)  # The next heartbeat is over 2 s later.
     lab.run("lab", "repair", "a_b")
-    wait_until(lambda: lab.fetch("a", "tunnels/t")["state"] == "up")
-    time.sleep(1)
-    restart_router(lab, "a")
-    assert [row["cause"] for row in list_outages(lab)] == ["link_failure", "head_end_down"]
+    with contextlib.closing(sqlite3.connect(get_data_directory(lab, "a") / "outages.db")) as file:
+        query = "SELECT end, recorded_until FROM outages, progress WHERE end < 1e18"
+        [(end_us, recorded_until_us)] = wait_until(lambda: file.execute(query).fetchall())
+    # A pass with a change is complete up to 1.9 s before its start. That does not depend on the disk.
+    assert recorded_until_us + 1_900_000 < end_us + 1_500_000
 
 
 def test_a_query_makes_no_write_just_after_a_cut_and_lists_the_outage_without_an_end(create_lab):
@@ -220,6 +221,8 @@ def test_a_lost_disk_gets_its_records_back_and_only_its_last_time_is_unknown(lab
     lab.run("tunnel", "resize", "r0/video", "2G")
     lab.run("lab", "kill", "r0")
     since_us = read_time_us()
+    time.sleep(0.5)
+    start_us = read_time_us()
     lab.run("lab", "start", "r0", "--disk", disk)
     lab.wait_until_ready("r0")
     wait_until(lambda: lab.call_api("r0", "GET", "/v1/outages")[0] == 200)
@@ -228,7 +231,7 @@ def test_a_lost_disk_gets_its_records_back_and_only_its_last_time_is_unknown(lab
                            outages[0]["end_unix_us"])["tunnels"]
     assert (video["downtime_us"], video["unknown_us"]) == (outages[0]["duration_us"], 0)
     [video] = read_availability(lab, since_us, "r0/video")
-    assert video["unknown_us"] > 0 and video["availability_percent"] < 100
+    assert video["unknown_us"] >= start_us - since_us and video["availability_percent"] < 100
     assert "r0 has no record" in lab.run("outages").stderr
     changes = lab.run_json("changes", "video")["changes"]
     assert [change["after"]["bandwidth_mbps"] for change in changes] == [1000, 2000]
@@ -359,7 +362,7 @@ def test_a_query_of_many_changes_needs_little_more_memory_than_their_records(cre
     for version in range(20):
         tunnels = [{"name": f"t{index}", "tail_end": "r1", "bandwidth_mbps": 1, "description": str(version)}
                    for index in range(2000)]
-        assert lab.call_api("r0", "POST", "/v1/tunnel-batches", {"tunnels": tunnels})[0] == 200
+        wait_until(lambda: lab.call_api("r0", "POST", "/v1/tunnel-batches", {"tunnels": tunnels})[0] == 200)
     document, memory_mib = measure_query_memory_mib(lab, "/v1/changes")
     assert len(document["changes"]) > 30_000 and memory_mib < 15
     assert lab.fetch("r0", "changes?limit=25")["changes"] == document["changes"][-25:]

@@ -89,7 +89,10 @@ class Availability : public Scenario, public testing::WithParamInterface<int> {
       if (TrueInterval& last = intervals.back();
           last.state == State::kDown && last.time.end - last.time.start < Timers().hold_time) {
         const QueryResult<TunnelView> tunnel = find_tunnel("a/" + name);
-        last.state = tunnel && tunnel->is_up ? State::kUnseen : last.state;
+        const bool is_unnoticed =
+            tunnel && tunnel->is_up &&
+            std::ranges::all_of(tunnel->path, [&](const std::string& link) { return get_link(link).is_up; });
+        last.state = is_unnoticed ? State::kUnseen : last.state;
       }
     }
     std::ranges::for_each(std::exchange(cut_links_, {}),
