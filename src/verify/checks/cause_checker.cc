@@ -261,13 +261,12 @@ bool CauseChecker::may_lack_confirmation(const OpenCall& call, const ClientReply
     return false;
   }
   // The owner confirms no shortage while a preemption is in progress, which an impaired link can stall.
-  if (const std::string link = parse_name_after("the owner of link ", reply.reason);
-      exemptions_.was_impaired(link, call.sent)) {
-    const auto direction = graph_.find_direction(*owner, make_link_id(link));
-    const auto claim = direction ? last_claim_times_.find(*direction) : last_claim_times_.end();
-    if (claim != last_claim_times_.end() && claim->second >= call.sent) {
-      return true;
-    }
+  const std::string link = parse_name_after("the owner of link ", reply.reason);
+  const auto named_direction = graph_.find_direction(*owner, make_link_id(link));
+  if (const auto claim = named_direction ? last_claim_times_.find(*named_direction) : last_claim_times_.end();
+      claim != last_claim_times_.end() && claim->second >= call.sent &&
+      exemptions_.was_impaired(link, claim->second + options_.recovery_time)) {
+    return true;
   }
   const RouterIndex head_end = write_periods_.at(call.tunnel).head_end;
   const auto compute_metrics = [&](RouterIndex source, DirectionFilter is_usable) {
