@@ -28,7 +28,7 @@ class CatchUp {
   // Call this when the active replica set has changed. Requires !is_writing_own_copy().
   void restart_rounds();
   void reconfigure(const RouterSettings& settings);
-  void handle_new_replica_neighbors() { has_new_neighbors_ = true; }
+  void handle_new_neighbors() { has_new_neighbors_ = true; }
   // If is_ready(), it only ends the wait for witnesses.
   void begin_recovery();
   [[nodiscard]] OwnerWitnesses& get_witnesses() { return witnesses_; }

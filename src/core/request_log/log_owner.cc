@@ -132,7 +132,7 @@ Decoded<void> LogOwner::handle_frame(const std::string& replica, std::string_vie
   }
   return session->handle_frame(bytes, own_copy_.get_content()).map([&] {
     if (session->take_neighbor_change()) {
-      catch_up_.handle_new_replica_neighbors();
+      catch_up_.handle_new_neighbors();
     }
     advance_commit_index();
   });

@@ -33,6 +33,11 @@ bool OwnerWitnesses::set_neighbors(const RouterSettings& settings) {
   return std::exchange(neighbors_, neighbors) != neighbors;
 }
 
+bool OwnerWitnesses::set_witness_neighbors(const std::string& witness, ReplicaNames neighbors) {
+  const auto previous = std::exchange(witness_neighbors_, {witness, std::move(neighbors)});
+  return previous != witness_neighbors_;
+}
+
 void OwnerWitnesses::handle_witnessed_set(const std::string& router, const wire::WitnessedSet& set) {
   if (std::ranges::all_of(set.replicas(), is_valid_name)) {
     witnessed_sets_[router] = set;
@@ -66,6 +71,10 @@ ReplicaNames OwnerWitnesses::choose_witnesses(const LogHeader& previous) const {
         add_candidates(session.get_neighbors(), kMinWitnessCount);
       }
     }
+  }
+  // An only witness may be a cut vertex. A second one behind it tells a start that more routers exist.
+  if (witnesses.size() == 1 && witnesses.front() == witness_neighbors_.first) {
+    add_candidates(witness_neighbors_.second, kMinWitnessCount);
   }
   if (!has_all_lists) {
     add_candidates(unlisted_witnesses, kMinWitnessCount);

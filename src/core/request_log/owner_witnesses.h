@@ -13,6 +13,8 @@ class OwnerWitnesses {
 
   // Returns whether the neighbors have changed.
   bool set_neighbors(const RouterSettings& settings);
+  // `neighbors` are those in the topology record of `witness`. Returns whether they have changed.
+  bool set_witness_neighbors(const std::string& witness, ReplicaNames neighbors);
   // The topology record of `router` lists `set`, which is of this log's owner and generation.
   void handle_witnessed_set(const std::string& router, const wire::WitnessedSet& set);
   // The database has a topology record of `router` from after this start.
@@ -37,6 +39,7 @@ class OwnerWitnesses {
   const ReplicaMembership& membership_;
   std::string name_;
   std::set<std::string> neighbors_;
+  std::pair<std::string, ReplicaNames> witness_neighbors_;
   WitnessLists lists_;
   ReplicaNames sent_witnesses_;  // Of each state that this process has sent since its last own one.
   std::map<std::string, wire::WitnessedSet> witnessed_sets_;  // By witness.

@@ -264,6 +264,18 @@ void RequestLog::handle_witness_read(const std::string& router) {
   owner_->get_catch_up().get_witnesses().handle_record_read(router);
 }
 
+const std::string* RequestLog::find_only_witness() const {
+  const ReplicaNames& witnesses = owner_->get_copy().get_header().witnesses.current;
+  return is_ready() && witnesses.size() == 1 ? &witnesses.front() : nullptr;
+}
+
+void RequestLog::set_witness_neighbors(const std::string& witness, std::vector<std::string> neighbors) {
+  if (CatchUp& catch_up = owner_->get_catch_up();
+      catch_up.get_witnesses().set_witness_neighbors(witness, std::move(neighbors))) {
+    catch_up.handle_new_neighbors();
+  }
+}
+
 void RequestLog::set_unread_routers(UnreadRouters routers) {
   owner_->get_catch_up().set_unread_routers(std::move(routers));
 }

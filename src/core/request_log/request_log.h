@@ -110,6 +110,9 @@ class RequestLog {
   // Instead, it may call handle_witness_read() after such a notice of one of these routers.
   [[nodiscard]] std::vector<std::string> list_unread_witnesses() const;
   void handle_witness_read(const std::string& router);
+  // A ready log with only one witness takes a second from its neighbors.
+  [[nodiscard]] const std::string* find_only_witness() const;
+  void set_witness_neighbors(const std::string& witness, std::vector<std::string> neighbors);
   // The neighbors of each replica that has answered since this start. It needs no notice.
   [[nodiscard]] const std::map<std::string, std::vector<std::string>>& get_answered_neighbors() const;
   void set_unread_routers(UnreadRouters routers);

@@ -7,6 +7,7 @@ namespace pomona {
 void RecordCensus::advance_census() {
   constexpr Duration kCensusPollInterval = std::chrono::milliseconds(300);
   const Graph& graph = link_state_.get_graph();
+  report_witness_neighbors();
   std::vector<std::string> reachable_witnesses;
   if (log_.needs_census()) {
     for (const std::string& witness : log_.list_unread_witnesses()) {
@@ -40,6 +41,22 @@ void RecordCensus::advance_census() {
   } else if (next_poll_time_ == kNever || next_poll_time_ <= now) {
     next_poll_time_ = now + kCensusPollInterval;
     poll_.request_poll(now);
+  }
+}
+
+void RecordCensus::report_witness_neighbors() {
+  const Graph& graph = link_state_.get_graph();
+  const std::string* witness = log_.find_only_witness();
+  if (witness == nullptr || witness_input_ == std::pair(graph.get_versions(), *witness)) {
+    return;
+  }
+  witness_input_.emplace(graph.get_versions(), *witness);
+  if (const NodeIndex node = graph.find_node(make_router_id(*witness)); node != kNoNode) {
+    std::set<std::string> names;
+    for (const EdgeIndex edge : graph.get_node(node).out_edges) {
+      names.emplace(graph.get_router_name(graph.get_edge(edge).to));
+    }
+    log_.set_witness_neighbors(*witness, {names.begin(), names.end()});
   }
 }
 

@@ -22,6 +22,7 @@ class RecordCensus {
   // Returns the routers that neither are reachable nor have answered as a replica, although they have a
   // configured link to such a router.
   [[nodiscard]] std::vector<std::string> list_unreachable_neighbors();
+  void report_witness_neighbors();
   [[nodiscard]] bool is_adjacent(NodeIndex node) const;
   [[nodiscard]] UnreadRouters find_unread_routers();
 
@@ -32,6 +33,7 @@ class RecordCensus {
   const TimePoint start_time_ = context_.now.monotonic;
   // The graph's versions, and the number of answered replicas, for which the log has the unread routers.
   std::optional<std::pair<GraphVersions, std::size_t>> input_versions_;
+  std::optional<std::pair<GraphVersions, std::string>> witness_input_;  // Of report_witness_neighbors().
   std::uint64_t checked_result_count_ = 0;
   TimePoint next_poll_time_ = kNever;
 };

@@ -64,6 +64,16 @@ bool is_cut_off_from_witnesses(const NetworkGraph& graph, const StatusView& stat
       unread_routers.insert(name);
     }
   }
+  // A router must name every neighbor that is no replica, up to this many.
+  constexpr std::size_t kMaxWitnessCount = 4;
+  const auto is_omitted_witness = [&](DirectionIndex direction) {
+    const std::string& neighbor = graph.get_router_name(graph.get_direction(direction).to);
+    return is_usable(direction) && std::ranges::count(status.replicas, neighbor, &ReplicaView::name) == 0;
+  };
+  if (witnesses.size() < kMaxWitnessCount &&
+      std::ranges::any_of(graph.get_outgoing(*owner), is_omitted_witness)) {
+    return false;
+  }
   return unread_routers.size() > 1 && std::ranges::all_of(witnesses, [&](const std::string& name) {
            return unread_routers.contains(name);
          });

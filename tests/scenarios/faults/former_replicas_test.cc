@@ -238,6 +238,31 @@ TEST_F(FormerReplicas, RemovedNeighborIsNoWitness) {
   ASSERT_EQ(get_outcome(run_command("a", Reconfigure{linked_settings})), "ok");
 }
 
+TEST_F(FormerReplicas, AreNotConfirmedByACensusBehindTheOnlyAdjacentWitness) {
+  start_network({{"ab"}, {"ac"}, {"ad"}, {"ae"}, {"ef"}, {"fg"}, {"gh"}});
+  const RouterSettings first_settings = get_simulator().get_settings("a");
+  ASSERT_THAT(first_settings.replicas, testing::UnorderedElementsAre("b", "c", "d"));
+  add_tunnel("a/first", {.tail_end = "h", .bandwidth_mbps = 10});
+  apply_action(SnapshotDiskAction{"a"});
+  kill_routers({"b", "c", "d"});
+  for (const RouterNames& replicas : {RouterNames{"f", "c", "d"}, {"f", "g", "d"}, {"f", "g", "h"}}) {
+    set_replicas(replicas);
+  }
+  add_tunnel("a/second", {.tail_end = "h", .bandwidth_mbps = 10});
+  kill_routers({"a", "e"});
+  start_routers({"b", "c", "d"});
+  get_simulator().edit_settings(first_settings);
+  apply_action(StartRouterAction{"a", DiskChoice::kSnapshot});
+  run_for(30s);
+  ASSERT_THAT(get_status("a").not_ready_reason, HasSubstr("one of the witnesses e, f,"));
+
+  kill_routers({"a"});
+  get_simulator().edit_settings(make_settings({"f", "g", "h"}));
+  start_routers({"a", "e"});
+  run_for(8s);
+  EXPECT_TRUE(find_tunnel("a/second"));
+}
+
 // All neighbors of a are its replicas. Only those of d can be witnesses.
 class DistantWitnesses : public FormerReplicas {
  protected:
