@@ -64,20 +64,25 @@ class DrainPredictor {
       prediction.has_race |= obstacle.reason.code == ReasonCode::kInsufficientBandwidth &&
                              moved_priorities_.contains(tunnel.view->spec.priority);
     }
-    prediction.has_race = prediction.has_race || depends_on_timing(links, staying);
+    add_random_runs(links, staying, prediction);
     return prediction;
   }
 
  private:
   // A tunnel that is down competes for what the moves free, and may even return on the drained element.
-  bool depends_on_timing(const std::set<std::string>& links, const std::set<TunnelIndex>& staying) {
-    while (head_ends_.start_random_run()) {
+  void add_random_runs(const std::set<std::string>& links, const std::set<TunnelIndex>& staying,
+                       DrainPrediction& prediction) {
+    const bool may_preempt = std::ranges::any_of(head_ends_.list_down_tunnels(), [this](TunnelIndex index) {
+      return model_.get_tunnels()[index].view->spec.priority < kLowestPriority;
+    });
+    while ((may_preempt || !prediction.has_race) && head_ends_.start_random_run()) {
       RandomSchedule(head_ends_).run_until_stable([](TunnelIndex /*index*/) { return true; });
-      if (list_staying_tunnels(links) != staying || !head_ends_.get_victims().empty()) {
-        return true;
+      for (const TunnelIndex victim : head_ends_.get_victims()) {
+        prediction.victims.insert(model_.get_tunnels()[victim].get_name());
       }
+      prediction.has_race |= list_staying_tunnels(links) != staying || !prediction.victims.empty();
     }
-    return head_ends_.has_too_few_runs();
+    prediction.has_race |= head_ends_.has_too_few_runs();
   }
 
   [[nodiscard]] std::set<TunnelIndex> list_staying_tunnels(const std::set<std::string>& links) const {

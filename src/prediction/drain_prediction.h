@@ -15,6 +15,8 @@ struct DrainPrediction {
   std::map<TunnelName, DrainObstacle> staying_tunnels;
   // Several moves compete for bandwidth, and their timing may decide which succeed.
   bool has_race = false;
+  // With some timing, the moves give a down tunnel of a higher priority a path on which it preempts these.
+  std::set<TunnelName> victims;
 };
 
 // The head-ends move tunnels off every drain of `model`. Returns those that stay on one of `links`.

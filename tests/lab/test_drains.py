@@ -243,3 +243,19 @@ def test_drain_of_a_router_counts_a_transit_setup_that_holds_only_a_claim(create
     answer = json.loads(result.stdout)
     assert [tunnel["name"] for tunnel in answer["tunnels"] if "reason" in tunnel] == ["video"]
     assert not answer.get("exact") and answer["unanswered"] == []
+
+
+def test_dry_run_names_the_victim_of_a_down_tunnel_that_the_moves_unblock(create_lab):
+    """`blocker` keeps `waiting` off a_b, until it leaves for a_d. `waiting` then preempts on b_c."""
+    lab = create_lab(make_topology([make_link("a", "b"), make_link("b", "c"), make_link("b", "d"),
+                                    make_link("a", "d", metric=1000, admin_groups=["slow"])]))
+    lab.add_tunnel("a", "waiting", "c", 6000, priority=3, exclude_admin_groups=["slow"])
+    lab.add_tunnel("a", "blocker", "d", 1, priority=0, explicit_hops=[{"router": "b", "strict": True}])
+    lab.run("tunnel", "resize", "a/blocker", 6000)
+    lab.add_tunnel("a", "blocker", "d", 6000, priority=0)
+    lab.add_tunnel("b", "victim", "c", 6000)
+    preview = lab.run_json("drain", "link", "b_d", "--dry-run", expected_status=1)
+    assert preview["may_be_preempted"] == [{"head_end": "b", "name": "victim"}]
+    assert [tunnel["can_leave"] for tunnel in preview["tunnels"]] == [True]
+    lab.run("drain", "link", "b_d")
+    wait_until(lambda: lab.fetch("b", "tunnels/victim")["state"] == "down")

@@ -117,6 +117,9 @@ void print_preview(const Json& document, std::string_view inexact_note) {
     print_line(
         fmt::format("{} more start or end at the router, and are down while it is", terminating.size()));
   }
+  print_table_unless_empty(
+      document["may_be_preempted"],
+      {{"HEAD-END", "/head_end"}, {"MAY BE PREEMPTED BY A TUNNEL THAT IS DOWN NOW", "/name"}});
   if (!document["exact"].get<bool>()) {
     print_line(
         fmt::format("Not exact: {}", document["unanswered"].empty() ? inexact_note : kIncompleteNetworkNote));
@@ -139,6 +142,10 @@ ExitStatus preview_drain(Application& application, const DrainOptions& options) 
       {{"initial_tunnel_count", tunnels.size()},
        {"exact", !outlook.prediction.has_race && !outlook.has_pending_tunnels && unanswered.empty()},
        {"terminating_tunnels", encode_tunnels(outlook.terminating_tunnels)}});
+  Json& victims = document["may_be_preempted"] = Json::array();
+  for (const TunnelName& victim : outlook.prediction.victims) {
+    victims.push_back({{"head_end", victim.head_end}, {"name", victim.name}});
+  }
   if (outlook.prediction.has_race) {
     const auto certain_count =
         std::ranges::count_if(outlook.prediction.staying_tunnels, [](const auto& entry) {
@@ -165,7 +172,9 @@ ExitStatus preview_drain(Application& application, const DrainOptions& options) 
   const ExitStatus status = print_answers(application, document, unanswered, [&](const Json& answer) {
     print_preview(answer, outlook.has_pending_tunnels ? kPendingTunnelNote : kDrainRaceNote);
   });
-  return outlook.prediction.staying_tunnels.empty() ? status : ExitStatus::kFailed;
+  return outlook.prediction.staying_tunnels.empty() && outlook.prediction.victims.empty()
+             ? status
+             : ExitStatus::kFailed;
 }
 
 ExitStatus drain_element(Application& application, const DrainOptions& options) {
