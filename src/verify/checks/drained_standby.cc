@@ -13,7 +13,7 @@ struct PartnerPath {
 };
 
 // A tunnel that is up.
-struct RoutedTunnel {
+struct ResolvedTunnel {
   const TunnelView* view = nullptr;
   RouterIndex head_end = 0;
   RouterIndex tail_end = 0;
@@ -29,7 +29,7 @@ struct RoutedTunnel {
 using FreeBandwidths = std::vector<Mbps>;  // By direction.
 
 void add_routed_tunnels(const NetworkGraph& graph, RouterIndex head_end, std::span<const TunnelView> views,
-                        std::vector<RoutedTunnel>& tunnels) {
+                        std::vector<ResolvedTunnel>& tunnels) {
   std::map<std::string_view, std::size_t> indexes;
   for (const TunnelView& view : views) {
     const std::optional<RouterIndex> tail_end = graph.find_router(view.spec.tail_end);
@@ -66,7 +66,7 @@ class DrainAnalysis {
   [[nodiscard]] std::set<TunnelName> list_blocked_standbys() const {
     std::set<TunnelName> names;
     std::optional<FreeBandwidths> undrained_mbps;
-    for (const RoutedTunnel& tunnel : tunnels_) {
+    for (const ResolvedTunnel& tunnel : tunnels_) {
       if (!tunnel.view->is_up || !tunnel.view->standby_reason ||
           has_standby(tunnel, free_mbps_, /*uses_drained=*/false)) {
         continue;
@@ -81,7 +81,7 @@ class DrainAnalysis {
   }
 
  private:
-  [[nodiscard]] bool has_room(const RoutedTunnel& tunnel, const FreeBandwidths& free_mbps,
+  [[nodiscard]] bool has_room(const ResolvedTunnel& tunnel, const FreeBandwidths& free_mbps,
                               DirectionIndex direction) const {
     const RouterIndex router = graph_.get_direction(direction).to;
     const auto shares_partner_risk = [&](const PartnerPath& partner) {
@@ -95,7 +95,7 @@ class DrainAnalysis {
   }
 
   // These two require that `direction` is up at both ends.
-  [[nodiscard]] bool admits_optional_move(const RoutedTunnel& tunnel, const FreeBandwidths& free_mbps,
+  [[nodiscard]] bool admits_optional_move(const ResolvedTunnel& tunnel, const FreeBandwidths& free_mbps,
                                           DirectionIndex direction) const {
     const LinkView& link = *links_.find_view(direction);
     const Mbps reserved_mbps = link.reservable_mbps - free_mbps[direction] + tunnel.view->spec.bandwidth_mbps;
@@ -103,7 +103,7 @@ class DrainAnalysis {
            graph_.compute_excess(direction, link.load_mbps + reserved_mbps) == 0;
   }
 
-  [[nodiscard]] bool is_drained(const RoutedTunnel& tunnel, DirectionIndex direction) const {
+  [[nodiscard]] bool is_drained(const ResolvedTunnel& tunnel, DirectionIndex direction) const {
     const RouterIndex router = graph_.get_direction(direction).to;
     const auto& status = snapshot_[router].status;
     return links_.find_view(direction)->is_drained ||
@@ -113,7 +113,7 @@ class DrainAnalysis {
                 0);
   }
 
-  [[nodiscard]] bool has_standby(const RoutedTunnel& tunnel, const FreeBandwidths& free_mbps,
+  [[nodiscard]] bool has_standby(const ResolvedTunnel& tunnel, const FreeBandwidths& free_mbps,
                                  bool uses_drained) const {
     const auto is_usable = [&](DirectionIndex direction) {
       return has_room(tunnel, free_mbps, direction) && (uses_drained || !is_drained(tunnel, direction));
@@ -125,7 +125,7 @@ class DrainAnalysis {
 
   // Returns the active path, followed by any standby path, to which an undrain would move `tunnel`. The
   // result is empty unless they are shorter than its present ones, and use a drained element.
-  [[nodiscard]] Path find_return_paths(const RoutedTunnel& tunnel, const FreeBandwidths& free_mbps) const {
+  [[nodiscard]] Path find_return_paths(const ResolvedTunnel& tunnel, const FreeBandwidths& free_mbps) const {
     const auto is_usable = [&](DirectionIndex direction) {
       return has_room(tunnel, free_mbps, direction) &&
              (tunnel.holds_direction(direction) || admits_optional_move(tunnel, free_mbps, direction));
@@ -164,7 +164,7 @@ class DrainAnalysis {
       return free_mbps;
     }
     std::map<RouterIndex, std::vector<std::int64_t>> distances;  // By head-end. They spare most searches.
-    for (const RoutedTunnel& tunnel : tunnels_) {
+    for (const ResolvedTunnel& tunnel : tunnels_) {
       if (!distances.contains(tunnel.head_end)) {
         distances[tunnel.head_end] =
             compute_distances(graph_, std::span(&tunnel.head_end, 1), Weight::kMetric,
@@ -192,7 +192,7 @@ class DrainAnalysis {
   const NetworkGraph& graph_;
   const NetworkSnapshot& snapshot_;
   const ReportedLinks& links_;
-  std::vector<RoutedTunnel> tunnels_;
+  std::vector<ResolvedTunnel> tunnels_;
   FreeBandwidths free_mbps_;
 };
 
