@@ -28,7 +28,8 @@ class ListSource final : public BodySource {
   void add_array(std::size_t size, std::size_t byte_count,
                  std::function<void(std::string&, std::size_t)> append_element) {
     snapshot_bytes_ += byte_count;
-    arrays_.push_back({std::exchange(trailing_text_, "]") + '[', size, std::move(append_element)});
+    arrays_.push_back(
+        {std::exchange(trailing_text_, std::string(1, ']')) + '[', size, std::move(append_element)});
   }
 
   [[nodiscard]] std::size_t get_snapshot_bytes() const { return snapshot_bytes_; }
