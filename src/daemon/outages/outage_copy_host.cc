@@ -79,17 +79,18 @@ void OutageCopyHost::handle_frame(const std::string& owner, std::string_view byt
 }
 
 void OutageCopyHost::start_request(const std::string& owner, wire::OutageRequest request) {
-  channel_.submit_job([this, owner, path = get_outage_copy_path(data_directory_, owner, request.generation()),
-                       request = std::move(request)](const std::atomic<bool>& is_canceled) {
-    return [this, owner, frame = serve_request(path, request, is_canceled).SerializeAsString()] {
-      channel_.send_frame(owner, frame);
-      if (auto next = std::exchange(next_requests_.at(owner), std::nullopt)) {
-        start_request(owner, std::move(*next));
-      } else {
-        next_requests_.erase(owner);
-      }
-    };
-  });
+  const std::filesystem::path path = get_outage_copy_path(data_directory_, owner, request.generation());
+  channel_.submit_job(
+      [this, owner, path, request = std::move(request)](const std::atomic<bool>& is_canceled) {
+        return [this, owner, frame = serve_request(path, request, is_canceled).SerializeAsString()] {
+          channel_.send_frame(owner, frame);
+          if (auto next = std::exchange(next_requests_.at(owner), std::nullopt)) {
+            start_request(owner, std::move(*next));
+          } else {
+            next_requests_.erase(owner);
+          }
+        };
+      });
 }
 
 void OutageCopyHost::erase_copy(const std::string& owner) {
