@@ -145,3 +145,59 @@ Two models that wrote none of these changes judged them from the diffs. No check
 
 `test_a_resumed_router_does_not_trust_buffered_keepalives` failed once under the thread sanitizer. With 28 copies at once it failed in 13 of 84 runs, and in 1 of 84 if the pause began 3 s after the start. The adjacency ended 0.2 to 0.9 s late.
 It had [two causes](bugs/resumed_loop_trusts_lease_of_stopped_thread.md): a race, which is fixed, and a documented grace, which the test's pause now outlasts. A scenario keeps the old timing.
+
+### Changed checks of the work on witnesses, outage copies and claims
+
+A model that wrote none of them read each hunk since `5526f59b` that alters a test or a checker. Three tests were weaker and two exemptions wider than their cause. Their authors corrected all five.
+
+| Check | Verdict | Reason |
+| --- | --- | --- |
+| A router without its witnesses may be not ready | **Wider, forced by a fix** | The old rule [contradicts P2](replica-set-witnesses.md). It first trusted the router's own list, so a dropped witness widened it. It now excuses no router that omits a reachable neighbor. Witnesses beyond the neighbors are still taken on trust |
+| A 503 that names an impaired link with a claim | **Wider**; the checker was wrong | It first accepted an impairment that had ended 2 s before the call. The impairment must now last until the claim |
+| `check --all-up` and the return of displaced tunnels | Wider, as intended | Its test compares both verdicts with the real undrain |
+| The pause of `test_a_resumed_router_…`, 11 s instead of 1.2 s | As strict | The old margin contradicted the documented grace. The test still fails if a buffered keepalive renews the lease, which was tried. A scenario has the old timing |
+| `AgreeWith200RandomFaults` | Stricter on the lead; wider by 10 ms, forced by a fix | A crash's outage may start that late only if unknown time covers the failure |
+| `Availability.*` | Stricter by 450 ms, but **was weaker** for short cuts | Any cut under 800 ms was exempt while its tunnel read up. Its links must now read up too |
+| `test_a_lost_disk_…` | **Was weaker** | Any unknown time passed. It must again cover the time in which the router was dead |
+| `StaggeredRestart.*`, which is new | **Was weaker** | An undone gain had removed the limit for partial restarts. It is back, at the measured rate |
+| `SingleReplica.*`, the census test of `Forwarding`, `EmptyDiskWithTwoReplicas…`, `test_operator_recovers_without_the_quorum` | As strict | Each had pinned a wait that was the bug. The same assertions hold with the witnesses away |
+| `FormerReplicas…Refuted`, `ReplicaChangeExploration`, `RepairEvidence`, the idle token bucket, `SilentCutStartsAt…` | Stricter | More cases, fewer exclusions or closer bounds |
+| The damaged heartbeat, the memory of concurrent queries, the simulated forwarder, the autogroup, the transport's ports, two mutations | As strict | The same assertions, with a set-up that matches the product |
+| Expected failures with a new trigger or seed | As strict | They show what remains, and regular tests have the old cases. |
+| `EarlierPath.ThroughARouterThatStaysDown…`, which are new | As strict | Stopping all routers left the head-end without its quorum, so that form failed in its set-up. Another test stops all routers |
+
+**Each checker file that lost lines since `7e74a84c`,** judged by its whole diff:
+
+| Files | Verdict | Reason |
+| --- | --- | --- |
+| `exploration.cc`, `fault_injector.cc`, `fault_injector.h` | Stricter | No fixed wait before P4's deadline, and more workloads |
+| `path_search.cc`, `path_search.h`, `request_checker.cc` | Stricter | An exact search for pairs, and a protected tunnel's restoration must take a single free path. Only paths of over 255 links drop out |
+| `path_checker.cc` | As strict | A pause that cost no adjacency and no reservation no longer starts P3's deadline. A pause that continues, or cost either, still does |
+| `history.cc`, `partition_diagnosis.cc` | As strict | One more recorded option; a message |
+| `exemptions.cc` | Stricter | A slow link's measured delay is bounded. The one new excuse is for a new alarm, just after a start |
+| `audit.h`, `settled_audit.cc` | Wider, forced by a fix | The witnesses. Fewer concurrent traces excuse nothing |
+| `cause_checker.cc` | Wider, mostly forced by fixes | A standby may give way to a down tunnel or be held down, and the 503 above |
+| `live_audit.cc` | Wider, as intended | A standby that only a drain blocks |
+| `promise_outage_rules.py` | Wider, forced by fixes | Unknown time may replace an outage. A new rule rejects unknown time while a tunnel worked |
+
+**The known issues that left the README:**
+
+| Verdict | Issues |
+| --- | --- |
+| Fixed | The unreplicated outages, the flapping link, the new group, the needless preemption amid faults, the retained drain, the `tls_group`, the standby that was released in vain, the memory of queries, and two dead replicas |
+| Fixed, at a stated cost | The census: its five seeds also pass under the old readiness rule, but any crashed router now needs a witness. Preemption without a quorum: an unanswered write may now preempt |
+| Narrowed, and the rest is a known issue | Former replicas |
+| Narrowed, and the rest is a limit | Slow disks (a sync of 1.3 s instead of 0.6 s), the attacker on a link, the refused reload (whose tunnels move and return), and the delay search (whose last fallback remains) |
+| Marked, not changed | A move that gives way still has the cause `reoptimization`, with a flag. The return after a refused reload has that cause without one |
+| No router changed | The reused label was the simulator's error |
+| Mitigated, but unproven | The late router still overestimates its link, and no test has that trigger |
+
+**A separate client's rules for 0.3.0** flagged the routers of `5526f59b`. Some of them are right:
+
+| Rule | Verdict |
+| --- | --- |
+| A reoptimization gains 1% | The rule is too narrow. 0.3.0 promised that a gain causes a move, and not the reverse. It should skip `setup.gives_way`, and cannot recognize a reload's return |
+| `tunnel switch` lasts | The rule is wrong in the three cases that were traced. It takes every exchange for that command, also one for a claim or a restore. A claim leaves a pinned path alone |
+| A move waits for its switches | **The promise is weaker** for a [partner that makes room for a restoration](bugs/dead_forwarders_delay_restoration.md), which can lose packets although every switch answers in time. The other cases that were sampled fit a long path whose first transit router has no forwarder, and so carries no packets |
+| Downtime is covered by an outage or by unknown time | The rule is outdated: it reads a head-end's unknown time, but not a tunnel's. With both, a few loaded runs still count 70 to 180 ms as up, against a tolerance of 60 ms. That was not traced |
+| An outage starts no later than its failure, and only a lost disk makes time unknown | **Both promises have changed.** An outage starts once it is certain, and up to 1.9 s before it, or 5 s for a head-end, is unknown. That time never counts as up, but `downtime_us` alone can now understate |
