@@ -82,8 +82,10 @@ Each entry records a design decision: the problem, the options with their number
 | [stored-format-2](stored-format-2.md) | How does a copy prove that it is whole and current? |
 | [log-states](log-states.md) | Which states do the log's membership and catch-up have, and when is an overwritten copy saved? |
 | [single-replica-census](single-replica-census.md) | How does a starting router know that no later replica has newer requests? |
+| [replica-set-witnesses](replica-set-witnesses.md) | How does it know that without reaching every router? |
 | [change-records](change-records.md) | Where is it recorded who changed a request? |
 | [outage-records](outage-records.md) | How is every outage recorded, across a crash and off the restoration's path? |
+| [outage-copies](outage-copies.md) | How do the outage records outlast a lost disk? |
 | [record-clock](record-clock.md) | How do records stay true when the clock steps, or evidence is missing? |
 | [replica-placement](replica-placement.md) | Which routers hold the copies? |
 | [deployment-consent](deployment-consent.md) | When does `config generate` need consent to lose data? |
