@@ -14,4 +14,4 @@ Status: open
 - **A fourth seed:** 70304712 at `5526f59b`, among 78 routers. The named link's far end is paused, and the link is then cut, during the request.
   That request had `max_hops` 1 and a tail-end that was cut off, yet its refusal waited for 39 routers, among silent failures every 0.6 s. Only the routers and links within the bound are now asked, and the seed passes.
   Tests: `SideEdgesTest.OfADestinationThatIsCutOffAreThoseWithinTheBound` and `SideEdgesTest.ObstacleBeyondMaxHopsIsOmitted`.
-- **Two more forms:** In 70520625 at `5526f59b`, two requests reserve nothing in their 5 s while queues of 218 ms stall other setups. They may wait behind one of those at their first link, which was not confirmed. In 70611989 at `bb4b7cb5`, a request excludes an [unknown group](new_group_is_unknown.md) while paused routers and cuts fail every poll. That 503 is right, and the checker has no rule for it.
+- **Two more forms:** In 70520625 at `5526f59b`, two requests reserve nothing in their 5 s while queues of 218 ms stall other setups. They may wait behind one of those at their first link, which was not confirmed. In 70611989 at `bb4b7cb5`, a request excludes an [unknown group](new_group_is_unknown.md) while paused routers and cuts fail every poll. In 70618311, queues of 341 ms on eight links do so. That 503 is right, and the checker has no rule for it.

@@ -295,6 +295,10 @@ std::optional<DiverseSet> PathSelector::search_swap(const Setup& setup, const Pa
                               [&](const Tunnel& partner, TunnelQuery& partner_query) {
                                 if (const auto [entry, is_new] = risks.try_emplace(partner.id); is_new) {
                                   partner_query.add_diversity({&setup.tunnel->id, 1});
+                                  if (const Lsp* standby = setup.tunnel->find_standby();
+                                      standby != nullptr && setup.demand->is_protected()) {
+                                    partner_query.require_diversity(*standby);
+                                  }
                                   entry->second = partner_query.get_risks();
                                 } else {
                                   partner_query.exclude_risks(entry->second);

@@ -196,9 +196,13 @@ void TunnelQuery::add_diversity_of_lsp(const Lsp& lsp, std::span<const TunnelId>
       &lsp == tunnel_.find_lsp(LspRole::kReroute) ? tunnel_.reroute->swap_lsp : std::nullopt;
   for (const Tunnel* partner : find_partners()) {
     const bool swaps = partner->is_ready_to_swap(lsp.id) || (swap_lsp && swap_lsp->tunnel == partner->id);
+    // A swap for a change that ends the partner's protection releases its standby too.
+    const std::optional<LspRole> swap_role = swap_lsp ? partner->find_role(*swap_lsp) : std::nullopt;
+    const bool keeps_standby = !swap_role || partner->find_lsp(*swap_role)->demand->is_protected();
     partner->for_each_lsp([&](const Lsp& other, LspRole role) {
-      if (!std::ranges::binary_search(ignored, partner->id) &&
-          (role == LspRole::kActive ? !swaps : role == LspRole::kStandby || !is_active)) {
+      if (!std::ranges::binary_search(ignored, partner->id) && (role == LspRole::kActive    ? !swaps
+                                                                : role == LspRole::kStandby ? keeps_standby
+                                                                                            : !is_active)) {
         require_diversity(other);
       }
     });

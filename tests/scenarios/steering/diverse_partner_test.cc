@@ -476,6 +476,29 @@ TEST_F(SwappingPartners, SwitchInOneStepForAChange) {
   expect_paths({"ac", "cb"}, {"ab"});
 }
 
+TEST_F(SwappingPartners, TakeTheStandbyPathOfAChangeThatEndsTheProtection) {
+  start_network({{.name = "az1", .capacity_mbps = 600, .srlgs = {"first"}},
+                 {.name = "az2", .capacity_mbps = 1400, .metric = 30, .srlgs = {"second"}},
+                 {.name = "az3", .capacity_mbps = 1400, .metric = 20, .srlgs = {"third"}}});
+  const Constraints only_third{.exclude_srlgs = {"first", "second"}};
+  add_tunnel("a/primary", {.tail_end = "z",
+                           .bandwidth_mbps = 500,
+                           .priority = 4,
+                           .constraints = {.exclude_srlgs = {"third"}},
+                           .protection = Protection::kStandby});
+  add_tunnel(
+      "a/backup",
+      {.tail_end = "z", .bandwidth_mbps = 900, .priority = 2, .constraints = {.diverse_from = "primary"}});
+  add_tunnel("a/victim", {.tail_end = "z", .bandwidth_mbps = 500, .constraints = only_third});
+  wait_for_convergence();
+
+  add_tunnel("a/primary", {.tail_end = "z", .bandwidth_mbps = 100, .priority = 4, .constraints = only_third});
+
+  expect_paths({"az3"}, {"az2"});
+  EXPECT_THAT(get_tunnel("a/primary").standby_path, testing::IsEmpty());
+  EXPECT_LE(get_down_count("a/victim"), 1);
+}
+
 TEST_F(SwappingPartners, SwitchForAChangeThatPreempts) {
   start_with_pair(300, 100);
   add_tunnel("c/bulk", {.tail_end = "b", .bandwidth_mbps = 900, .constraints = {.max_hops = 1}});
