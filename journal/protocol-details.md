@@ -179,7 +179,7 @@ an acknowledgment at once.
 | Slow start | A link below 32 Mbit/s may share its bottleneck with others. Its window at most doubles in a round trip, and closes to twice its recent use, down to what the link delivers in 2 ms, or to 2/n of its measured size in a network of n links if that is more. The 2 ms shrink where those of all links, up to 200, would exceed two thirds of the lease's slack. A router that runs late keeps its windows |
 | Probes | While the window is under 72 KiB, frames of 3,500 bytes are padded to fill it. A fast link gets there three round trips after it comes up, and stays there while idle. Probing stops at the first queue, and starts again at a random time within 30 s. Connections that start within a minute after an adjacency ended behind a probe send none |
 | Shares | Evidence goes first, and signaling may use the whole window. Records and plans stop at 64 KiB in flight, not counting evidence, and records leave half of a frame to waiting signaling |
-| Least shares | Once the link has delivered a window of other payload, records get half a window beyond the limits, and signaling and plans a quarter each |
+| Least shares | Once the link has delivered a window of other payload, records get half a window beyond the limits, and signaling and plans a quarter each. A record in fragments gets two windows while the link is too slow for its ages |
 | Keepalives | While the window is full, at most one leaves in each `keepalive_interval` |
 | Fragments | Records, plans and signaling that exceed the window travel in pieces, with keepalives and the other two between them. The evidence of a Resv ages meanwhile, and no keepalive lists its label |
 

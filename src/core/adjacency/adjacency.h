@@ -57,6 +57,8 @@ class Adjacency {
   void record_lag(TimePoint due_time, Duration grace);
   void request_keepalive();
   void set_writable(bool is_writable);
+  // Requires a connection.
+  void record_overdue_ages() { connection_->pacer.record_overdue_ages(); }
 
   [[nodiscard]] bool needs_frame(TimePoint now) const;
   [[nodiscard]] bool has_partial_probe() const {

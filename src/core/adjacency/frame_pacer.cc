@@ -74,7 +74,9 @@ std::ptrdiff_t FramePacer::get_free_bytes(const PayloadStream& stream) const {
   if (window_.get_acknowledged_bytes() < stream.end_offset + window_.get_size_bytes()) {
     return free_bytes;
   }
-  return std::max(free_bytes, (&stream == &flooding_stream_ ? 2 : 1) * get_share_bytes());
+  // Ages that cannot arrive in time anyway must not make a large record miss P4 too.
+  const int flooding_share_count = are_ages_overdue_ ? 8 : 2;
+  return std::max(free_bytes, (&stream == &flooding_stream_ ? flooding_share_count : 1) * get_share_bytes());
 }
 
 TimePoint FramePacer::get_send_time(bool may_add_payload) const {
@@ -104,6 +106,7 @@ void FramePacer::finish_frame(wire::Frame& frame, TimePoint now, bool may_add_pa
       window_.record_frame(byte_count, measure_age_bytes(frame), now, is_probe));
   record_payload(frame);
   is_ack_due_ = false;
+  are_ages_overdue_ &= flooding_stream_.fragments.has_unsent_bytes();
 }
 
 void FramePacer::remove_oversized_parts(wire::Frame& frame) {

@@ -38,6 +38,8 @@ class FramePacer {
   void finish_frame(wire::Frame& frame, TimePoint now, bool may_add_payload);
   // Evidence for a new route must not overtake the message that reports the route.
   void remove_ages_of_unsent_resvs(wire::Frame& frame) const;
+  // The link is too slow for its ages. That applies until the record in progress has left.
+  void record_overdue_ages() { are_ages_overdue_ = flooding_stream_.fragments.has_unsent_bytes(); }
   // The labels that the last signaling part assigns.
   [[nodiscard]] std::span<const std::uint32_t> get_fragmented_labels() const { return fragmented_labels_; }
 
@@ -69,6 +71,7 @@ class FramePacer {
   PayloadStream plan_stream_{&wire::Frame::mutable_plan_fragment};
   std::uint64_t received_frame_count_ = 0;
   bool is_ack_due_ = false;
+  bool are_ages_overdue_ = false;
   std::vector<std::uint32_t> fragmented_labels_;  // Of the Resvs in the last signaling part, sorted.
 };
 

@@ -186,7 +186,12 @@ void Router::Modules::fill_ages(LinkId link, wire::Frame& frame, std::size_t max
       link_state.get_timing(link).received_at + kMaxHoldTime < context.now.monotonic) {
     return;
   }
-  if (evidence.take_overdue_list(link, context.now.monotonic)) {
+  const std::uint64_t overdue_count = evidence.get_overdue_list_count();
+  const bool is_newly_overdue = evidence.take_overdue_list(link, context.now.monotonic);
+  if (evidence.get_overdue_list_count() > overdue_count) {
+    link_state.get_adjacencies().find_adjacency(link)->record_overdue_ages();
+  }
+  if (is_newly_overdue) {
     context.raise_alarm("link_too_slow",
                         fmt::format("the evidence for the tunnels on link {} fills it; further ones are set "
                                     "up slowly, and head-ends may report them unconfirmed",

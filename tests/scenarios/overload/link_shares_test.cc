@@ -63,6 +63,30 @@ TEST_F(LinkShares, RecordsCrossASlowLinkThatAgesFill) {
   run_for(15s);
 }
 
+TEST_F(LinkShares, LargeRecordCrossesASlowLinkThatAgesFill) {
+  allow_violations("unconfirmed");
+  std::vector<ScenarioLink> links{{.name = "ab", .capacity_mbps = 100'000, .delay = 10ms}};
+  for (int index = 0; index < 200; ++index) {
+    links.push_back({.name = fmt::format("bc{}", index),
+                     .srlgs = {fmt::format("conduit-{}", index)},
+                     .admin_groups = {"red", "blue"}});
+  }
+  start_network(links);
+  add_tunnels("a", 1500, {.tail_end = "b", .bandwidth_mbps = 1});
+  reconnect_link("ab", {.queueing_delay = 60ms, .rate_kbps = 64});
+  run_for(30s);
+
+  const PendingReply reply = submit_command("b", SetDrain{{DrainKind::kRouter, "b"}, true});
+  run_for(10s);
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  EXPECT_EQ(get_status("a").topology_digest, get_status("b").topology_digest);
+  EXPECT_EQ(get_loss_count("a"), 1);
+  get_simulator().set_link_conditions("ab", {});
+  set_drain({DrainKind::kRouter, "b"}, false);
+  run_for(15s);
+}
+
 TEST_F(LinkShares, ResvWithManyVictimsKeepsASlowAdjacency) {
   start_network({{.name = "ab", .capacity_mbps = 2000}, {.name = "bc", .capacity_mbps = 400}});
   reconnect_link("ab", {.rate_kbps = 64});
