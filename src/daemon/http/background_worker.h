@@ -23,6 +23,7 @@ class BackgroundWorker {
 
  private:
   boost::asio::io_context& io_;
+  int nice_value_;  // Of the event loop, when it was not urgent.
   std::unique_ptr<boost::asio::thread_pool> thread_;
 };
 
