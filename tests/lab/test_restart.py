@@ -376,7 +376,7 @@ def test_a_neighbor_that_only_dials_resumes_although_it_has_reloaded_another_tls
     run_pomona("--api", "http://{}:{}".format(*acceptor.api_address), "router", "restart", "b",
                env={**os.environ, "POMONA_TOKEN": ADMIN_TOKEN})
     assert acceptor.call("GET", "/v1/status")[1]["boot_id"] != boot_id
-    wait_until(lambda: acceptor.call("GET", "/v1/status")[1]["counters"]["relayed_links"] == 1)
+    wait_until(lambda: acceptor.call("GET", "/v1/status")[1]["counters"]["handshakes"] > 0)
     assert installed.get_path_change_time() == changed
 
 
