@@ -47,8 +47,8 @@ The second case also covers the replacement of one of two unreachable replicas, 
 ## What remains
 
 - **A witness on a lost disk** is a third old input beside the owner's disk and its former replicas. It is [an open bug](bugs/witness_on_lost_disk_confirms_former_replicas.md).
-- A start with several replicas trusts a disk that looks intact about a pending or unconfirmed change, as it did before. Otherwise a crash during the replacement of two dead replicas would need `recover`.
-  That trust is wrong only for a snapshot from within a change that was then abandoned.
+- A start with several replicas trusts a disk that looks intact about a pending or unconfirmed change. Otherwise a crash during the replacement of two dead replicas would need `recover`.
+  The witnesses [refute a withdrawn change](bugs/disk_from_withdrawn_change_loses_writes.md). By reading, the trust is still wrong if a start on a lost disk abandons an unconfirmed change, and a second one returns to a snapshot from within it.
 - A state of release 0.3.0, or of a network that has no router outside the set, has no witnesses. It gets them as soon as the owner or a replica lists another neighbor.
   Until then only a visibly lost disk takes the census.
 

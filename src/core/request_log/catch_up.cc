@@ -476,6 +476,10 @@ LogHeader CatchUp::make_state_header() const {
   header.generation = generation_;
   header.is_tail_trusted = false;
   header.witnesses = witnesses_.get_lists();
+  // The witnesses store only the epoch of the set, which must exceed that of every state that they refute.
+  if (!header.witnesses.former.empty()) {
+    header.replica_set_epoch = epoch_;
+  }
   record_lineage(header, own_copy_.get_header());
   record_epoch_start(header, mode_ == Mode::kRecovery ? LogHeader() : own_copy_.get_header());
   return header;

@@ -72,6 +72,15 @@ void OwnCopy::record_accepted_replicas(std::vector<std::string> replicas) {
     if (replicas.empty() && !is_empty_set) {
       withdrawal_epoch_ = header.position.epoch;
     }
+    // A start with several replicas trusts a disk from within this change, so the witnesses must refute it.
+    if (WitnessLists& witnesses = header.witnesses;
+        header.accepted_replicas.size() > 1 && replicas.size() <= 1 && !witnesses.current.empty()) {
+      std::ranges::copy(subtract_names(witnesses.current, witnesses.former),
+                        std::back_inserter(witnesses.former));
+      std::ranges::sort(witnesses.former);
+      witnesses.former_replicas.clear();
+      header.replica_set_epoch = 0;  // The next state has a new one.
+    }
     header.accepted_replicas = std::move(replicas);
     header.has_accepted_empty_set = is_empty_set;
     storage_.write_changes(header);

@@ -110,6 +110,9 @@ bool OwnerWitnesses::has_stored_set(const std::string& router, const LogHeader& 
 }
 
 ReplicaNames OwnerWitnesses::list_uninformed_witnesses(const LogHeader& state) const {
+  if (state.replica_set_epoch == 0) {
+    return state.witnesses.former;  // A withdrawal has no epoch of its own yet.
+  }
   // A removed replica erases its copy before it stores the set.
   const auto is_replica_informed = [&](const std::string& replica) {
     if (!contains_name(state.replicas, replica)) {

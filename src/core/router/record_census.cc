@@ -46,17 +46,21 @@ void RecordCensus::advance_census() {
 
 void RecordCensus::report_witness_neighbors() {
   const Graph& graph = link_state_.get_graph();
-  const std::string* witness = log_.find_only_witness();
+  // It keeps following that witness, since the second one may be removed.
+  const std::string* only_witness = log_.find_only_witness();
+  const std::string* witness =
+      only_witness == nullptr && witness_input_ ? &witness_input_->second : only_witness;
   if (witness == nullptr || witness_input_ == std::pair(graph.get_versions(), *witness)) {
     return;
   }
-  witness_input_.emplace(graph.get_versions(), *witness);
-  if (const NodeIndex node = graph.find_node(make_router_id(*witness)); node != kNoNode) {
+  const std::string name = *witness;
+  witness_input_.emplace(graph.get_versions(), name);
+  if (const NodeIndex node = graph.find_node(make_router_id(name)); node != kNoNode) {
     std::set<std::string> names;
     for (const EdgeIndex edge : graph.get_node(node).out_edges) {
       names.emplace(graph.get_router_name(graph.get_edge(edge).to));
     }
-    log_.set_witness_neighbors(*witness, {names.begin(), names.end()});
+    log_.set_witness_neighbors(name, {names.begin(), names.end()});
   }
 }
 

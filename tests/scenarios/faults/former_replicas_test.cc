@@ -166,6 +166,29 @@ TEST_P(FormerReplicasOnLostDisk, BothOfTwoAreRefuted) {
   expect_reverted_file_to_be_refuted({"b", "c"}, {{"e", "c"}, {"e", "f"}}, GetParam());
 }
 
+TEST_F(FormerReplicas, DiskFromWithinAWithdrawnChangeIsRefuted) {
+  start_mesh({"b", "c"});
+  kill_routers({"b", "c", "d", "e"});
+  set_replicas({"d", "c"});
+  set_replicas({"d", "e"});
+  apply_action(SnapshotDiskAction{"a"});
+  start_routers({"b", "c"});
+  set_replicas({"b", "c"});
+  start_routers({"d", "e"});
+  expect_write_to_succeed();
+  kill_routers({"a"});
+  get_simulator().edit_settings(make_settings({"d", "e"}));
+  apply_action(StartRouterAction{"a", DiskChoice::kSnapshot});
+  run_for(8s);
+  ASSERT_THAT(get_status("a").not_ready_reason, HasSubstr("the configuration"));
+
+  kill_routers({"a"});
+  get_simulator().edit_settings(make_settings({"b", "c"}));
+  start_routers({"a"});
+  run_for(8s);
+  EXPECT_TRUE(find_tunnel("a/second"));
+}
+
 TEST_F(FormerReplicas, FirstOfTwoReplacementsRestoresWrites) {
   start_mesh({"b", "c", "d"});
   kill_routers({"b", "c"});
