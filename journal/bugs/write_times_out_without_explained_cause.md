@@ -15,3 +15,5 @@ Status: open
   That request had `max_hops` 1 and a tail-end that was cut off, yet its refusal waited for 39 routers, among silent failures every 0.6 s. Only the routers and links within the bound are now asked, and the seed passes.
   Tests: `SideEdgesTest.OfADestinationThatIsCutOffAreThoseWithinTheBound` and `SideEdgesTest.ObstacleBeyondMaxHopsIsOmitted`.
 - **Two more forms:** In 70520625 at `5526f59b`, two requests reserve nothing in their 5 s while queues of 218 ms stall other setups. They may wait behind one of those at their first link, which was not confirmed. In 70611989 at `bb4b7cb5`, a request excludes an [unknown group](new_group_is_unknown.md) while paused routers and cuts fail every poll. In 70618311, queues of 341 ms on eight links do so. That 503 is right, and the checker has no rule for it.
+- **A fifth seed, which the script now uses:** 86010878 is like the second. In a ring, a further silent failure hits the edge of the head-end's partition every 0.1 to 0.7 s for the whole request, so every poll crosses one that is not yet detected.
+  No router can then know whether the tail-end is reachable, and the 503 is right. The checker still reports it: an exemption must prove that no poll could complete, and that was not built.

@@ -5,4 +5,4 @@ Expected: the seed passes. A change of the routers' timing can hide the bug from
 from exploration_support import explore_seed
 from map_support import exit_with_verdict
 
-exit_with_verdict(lambda: explore_seed(21394185, "no fault explains the error timeout"))
+exit_with_verdict(lambda: explore_seed(86010878, "no fault explains the error timeout"))
