@@ -20,11 +20,21 @@ OutagePosition apply_patch(const std::filesystem::path& path, const wire::Outage
   connection.execute_script(
       "PRAGMA busy_timeout = 1000; PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL;"
       "PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON; BEGIN IMMEDIATE");
-  if (read_outage_position(connection) == decode_outage_position(patch.base())) {
-    std::ranges::for_each(patch.patchsets(), std::bind_front(apply_patchset, std::ref(connection)));
+  auto read_position =
+      [row = connection.prepare_statement("SELECT epoch, transaction_count FROM progress")]() mutable {
+        row.bind_parameters({});
+        OutagePosition position;
+        while (row.read_next_row()) {
+          position = {row.get_integer(0), row.get_integer(1)};
+        }
+        return position;
+      };
+  if (read_position() == decode_outage_position(patch.base())) {
+    apply_patchsets(connection, {patch.patchsets().begin(), patch.patchsets().end()});
   }
+  const OutagePosition position = read_position();
   connection.execute_script("COMMIT");
-  return read_outage_position(connection);
+  return position;
 }
 
 wire::OutageResponse serve_request(const std::filesystem::path& path, const wire::OutageRequest& request,

@@ -47,12 +47,24 @@ std::optional<std::string> PatchRecorder::make_patchset() const {
   return bytes.size() <= kMaxPatchsetBytes ? std::optional(std::string(bytes)) : std::nullopt;
 }
 
-void apply_patchset(SqliteConnection& connection, std::string patchset) {
+// Each application prepares its statements anew, which costs more than merging the patchsets.
+void apply_patchsets(SqliteConnection& connection, std::vector<std::string> patchsets) {
+  sqlite3_changegroup* group = nullptr;
+  check_session_result(sqlite3changegroup_new(&group));
+  const std::unique_ptr<sqlite3_changegroup, void (*)(sqlite3_changegroup*)> group_owner(
+      group, sqlite3changegroup_delete);
+  for (std::string& patchset : patchsets) {
+    check_session_result(sqlite3changegroup_add(group, static_cast<int>(patchset.size()), patchset.data()));
+  }
+  int size = 0;
+  void* data = nullptr;
+  check_session_result(sqlite3changegroup_output(group, &size, &data));
+  const std::unique_ptr<void, void (*)(void*)> data_owner(data, sqlite3_free);
   const auto abort_on_conflict = [](void* /*context*/, int /*conflict*/, sqlite3_changeset_iter* /*change*/) {
     return SQLITE_CHANGESET_ABORT;
   };
-  const int code = sqlite3changeset_apply(connection.get_handle(), static_cast<int>(patchset.size()),
-                                          patchset.data(), nullptr, abort_on_conflict, nullptr);
+  const int code =
+      sqlite3changeset_apply(connection.get_handle(), size, data, nullptr, abort_on_conflict, nullptr);
   check_session_result(code == SQLITE_ABORT ? SQLITE_CORRUPT : code);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "daemon/storage/sqlite_connection.h"
 
@@ -28,7 +29,7 @@ class PatchRecorder {
   sqlite3_session* session_ = nullptr;
 };
 
-// Throws an SqliteError, with SQLITE_CORRUPT if the rows are not those that `patchset` was recorded on.
-void apply_patchset(SqliteConnection& connection, std::string patchset);
+// Throws an SqliteError, with SQLITE_CORRUPT if the rows are not those that the first one was recorded on.
+void apply_patchsets(SqliteConnection& connection, std::vector<std::string> patchsets);
 
 }  // namespace pomona

@@ -9,8 +9,10 @@ namespace {
 
 // A replica that is further behind gets the whole file.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{4} << 20U;
-// The transactions of this time share one sync at the replica.
+// The transactions between two patches share one sync at the replica. After a burst, patches are rarer.
 constexpr Duration kPatchInterval = std::chrono::seconds(1);
+constexpr Duration kSustainedPatchInterval = std::chrono::seconds(8);
+constexpr int kPatchBurstCount = 3;
 constexpr Duration kCopyRetryInterval = std::chrono::seconds(5);
 constexpr Duration kMaxCopyRetryInterval = std::chrono::minutes(5);
 // Bounds the disk work for replicas that keep reconnecting.
@@ -270,7 +272,12 @@ void OutageReplicator::send_patch(const std::string& name, Replica& replica, Tim
     }
     patch.add_patchsets(*commit->patchset);
   }
-  replica.next_request_time = commit == backlog_.end() ? now + kPatchInterval : now;
+  if (commit == backlog_.end()) {
+    replica.patch_budget_time =
+        std::max(replica.patch_budget_time, now - (kPatchBurstCount * kSustainedPatchInterval)) +
+        kSustainedPatchInterval;
+    replica.next_request_time = std::max(now + kPatchInterval, replica.patch_budget_time);
+  }
   send_request(name, replica, std::move(request), now);
 }
 

@@ -58,6 +58,7 @@ class OutageReplicator {
     std::uint64_t request_number = 0;        // Of the outstanding request, or 0.
     TimePoint request_time;
     TimePoint next_request_time;
+    TimePoint patch_budget_time = TimePoint::min();  // The patches so far have used the budget up to then.
     Duration retry_interval{};
     // Adapts to the round trip, so that a chunk delays no saved request for long.
     std::size_t chunk_bytes = 8 * kMinChunkBytes;

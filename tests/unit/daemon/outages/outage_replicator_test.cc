@@ -171,13 +171,18 @@ class OutageReplication : public testing::Test {
 TEST_F(OutageReplication, PatchesKeepTheCopiesEqualThroughRestartsClockStepsAndEvictions) {
   limits.max_bytes = 400'000;
   std::mt19937 random(1);  // NOLINT(cert-msc32-c, cert-msc51-cpp)
-  for (int round = 0; round < 40; ++round) {
-    write_outages(random() % 200);
+  for (int round = 0; round < 120; ++round) {
+    write_outages(random() % 60);
     now.wall += std::array<Duration, 6>{-1h, 2h}[random() % 6];
     write_pass({.unverified_periods = {{"t", RouterId{1}, now.wall - 1s, UnixTime::max()}},
                 .neighbors = {std::to_string(random() % 3)}});
-    run_for(2s);
+    if (random() % 3 != 0) {
+      continue;  // So one patch has several transactions.
+    }
+    sent_bytes = 0;
+    run_for(9s);
     expect_equal_copies();
+    EXPECT_LT(sent_bytes, 2 * limits.max_bytes);  // Three whole files would exceed it.
     if (random() % 4 == 0) {
       stop_owner();
       start_owner(kReplicas);
@@ -277,6 +282,19 @@ TEST_F(OutageReplication, NewGenerationStartsEmptyAndKeepsTheCopiesOfTheOldOne) 
     run_for(2s);
     EXPECT_EQ(count_outages(), 1 - generation);
   }
+}
+
+TEST_F(OutageReplication, SteadyChangesShareFewPatches) {
+  std::size_t patch_count = 0;
+  for (int count = 0; count < 80; ++count) {
+    sent_bytes = 0;
+    write_outages(1);
+    run_for(1s);
+    patch_count += sent_bytes > 0 ? 1 : 0;
+  }
+  EXPECT_LE(patch_count, 14);
+  run_for(8s);
+  expect_equal_copies();
 }
 
 TEST_F(OutageReplication, CorruptCopyIsSkippedAndRefilled) {
