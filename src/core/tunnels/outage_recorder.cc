@@ -105,6 +105,11 @@ class OutageRecorder::RecordCache {
     return entry->second;
   }
 
+  // Whether only one end of `edge` reports its loss.
+  bool lacks_report(EdgeIndex edge, UnixTime time) {
+    return has_loss(graph_.get_edge(edge).from, edge, time) != has_loss(graph_.get_edge(edge).to, edge, time);
+  }
+
  private:
   bool has_loss(NodeIndex node, EdgeIndex edge, UnixTime time) {
     return std::ranges::any_of(get_record(node).link_losses(), [&](const wire::LinkLoss& loss) {
@@ -426,14 +431,19 @@ TimePoint OutageRecorder::find_unknown_start(const PendingOutage& outage, Record
   const Graph& graph = ted_.get_graph();
   const TimePoint evidence_time = std::max(outage.up_since, outage.evidence_time);
   const UnixTime time = context_.now.wall - (get_now() - outage.detection_time);
-  const auto is_hidden = [&](EdgeIndex edge) {
-    return records.is_silent(graph.get_edge(edge).from, time) &&
-           records.is_silent(graph.get_edge(edge).to, time);
-  };
-  return evidence_time < outage.start &&
-                 std::ranges::any_of(ted_.resolve_route(table_.get_own_id(), outage.route), is_hidden)
-             ? evidence_time
-             : kNever;
+  const EdgeList edges = ted_.resolve_route(table_.get_own_id(), outage.route);
+  for (std::size_t index = 0; evidence_time < outage.start && index < edges.size(); ++index) {
+    const NodeIndex from = graph.get_edge(edges[index]).from;
+    const NodeIndex to = graph.get_edge(edges[index]).to;
+    // is_silent parses the records of all neighbors, so those of the route must show a sign first.
+    const bool is_suspect = !records.is_reachable(from) || !records.is_reachable(to) ||
+                            (index > 0 && records.lacks_report(edges[index - 1], time)) ||
+                            (index + 1 < edges.size() && records.lacks_report(edges[index + 1], time));
+    if (is_suspect && records.is_silent(from, time) && records.is_silent(to, time)) {
+      return evidence_time;
+    }
+  }
+  return kNever;
 }
 
 TimePoint OutageRecorder::split_unknown_time(PendingOutage& outage, RecordCache& records) const {

@@ -161,6 +161,24 @@ TEST_F(OutageRecords, LaterLossOfALinkThatTheRepairHasKeptDoesNotDateIt) {
   EXPECT_LE(unknown_periods.empty() ? start : unknown_periods[0].start, cut_time);
 }
 
+TEST_F(OutageRecords, OldReportDoesNotDateAFailureUnderAClockThatIsBehind) {
+  start_diamond();
+  const UnixTime first_cut_time = get_time();
+  cut_link("bd");
+  run_for(3s);
+  collect_outages("a");
+  repair_link("bd");
+  run_for(1min);
+  ASSERT_THAT(get_path("a/t"), ElementsAre("ab", "bd"));
+  get_network().jump_wall_clock("a", first_cut_time + 1s - get_time());
+  cut_link("cd");  // So d reports no new loss.
+  cut_link("bd");
+  run_for(3s);
+
+  EXPECT_GE(collect_outages("a").at(1).start, first_cut_time + 990ms);
+  repair_link("cd");
+}
+
 TEST_F(OutageRecords, ClockStepDuringAnOutageKeepsItsLength) {
   start_diamond();
   cut_link("cd");
