@@ -61,6 +61,11 @@ The second case also covers the replacement of one of two unreachable replicas, 
 - **All former replicas can stand in for the witnesses.** One of them is usually dead. In seed 83002323, a retained replica crashed during a plain replacement, and writes then waited for a partition to heal.
 - **The witnesses can store a change before it begins.** A withdrawn change would then block later starts for good. They store the notice of the established set instead, and writes wait.
 
+## Do the tests detect a broken rule?
+
+If an intact-looking disk needs no witness, eight scripted scenarios fail, and so does `ReplicaChangeExploration`: first at seed 104, and at about one seed in 100. Its default of 30 seeds misses that.
+With the rule, 1,500 seeds of each of its two kinds passed, and 480 of each at the last change. It found none of the three losses that a tester and the argument above then found.
+
 ## Costs
 
 - **A router that reaches none of its witnesses stays not ready after a crash or a stop,** unless known records show that at most one other router is unreachable. It signals and forwards its saved tunnels meanwhile, and `router restart` needs no witness.
