@@ -106,10 +106,10 @@ A list of forbidden victims in each write was the next plan. It was dropped: a s
 | A new row took the free path of a held tunnel, which then preempted | While a tunnel is held, every row waits for the plan |
 | A second write for which the model had a free path lost it, and preempted | Such a write keeps `requires_free_path` |
 | A preempting write met what later rows of its wave had released | The rows with free paths are written first, and the others are checked anew |
-| Restorations, moves off drains and standbys raced in an order that none of three runs had | `predict_restorations` also runs up to 64 random orders, for the plan and for deletions |
+| Restorations, moves off drains and standbys raced in an order that none of three runs had | `predict_restorations` also runs up to 16 random orders, for each round and for deletions. 64 for every plan made the tests of the dry run several times slower |
 | A tunnel that could already preempt in some order hid every new risk | Risks are compared as pairs of a preemptor and a victim, and in the nominal run alone |
 | The plan read the reservation of a deleted tunnel, which seemed to block a held one | It waits one poll interval first |
 
-On 8,000 seeds from 19730000, the failed trials fell from 10 to 0, and the complete restores from 4,575 to 4,566. On 12,000 fresh seeds from 19800000, 2 fail.
+With 64 orders, on 8,000 seeds from 19730000, the failed trials fell from 10 to 0, and the complete restores from 4,575 to 4,566. On 12,000 fresh seeds from 19800000, 2 fail.
 
 **Open.** A tunnel that is saved as down can move its partner, and so free a link for another one. After an interrupted swap, a tunnel can come up on a path that a held one then preempts. `KnownSeedRestores.StillLetAHeldTunnelOrASecondWritePreempt` expects those failures.

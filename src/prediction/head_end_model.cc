@@ -418,6 +418,13 @@ bool HeadEndModel::signal_suggestion(const ModelSetup& setup, std::span<const Ed
   return true;
 }
 
+bool HeadEndModel::has_stale_path(const ModelSetup& setup) {
+  ModelQuery model_query(model_, setup.index, get_request(setup));
+  const PathQuery& query = complete_query(model_query, setup, AdmissionLevel::kUnreservedOnly);
+  return needs_pair(setup) ? find_protected_pair(stale_finder_, stale_view_, query).has_value()
+                           : stale_finder_.find_path(stale_view_, query).has_value();
+}
+
 bool HeadEndModel::set_up_path(const ModelSetup& setup, AdmissionLevel level, bool may_move_partners) {
   if (needs_pair(setup)) {
     return set_up_pair(setup, level) ||

@@ -98,6 +98,8 @@ class HeadEndModel {
   // For a setup without a path: returns the end of its reason if only bandwidth prevents a swap with
   // partners.
   std::string explain_impossible_swap(const ModelSetup& setup);
+  // Whether a database that shows no change of this run has unreserved bandwidth for `setup`.
+  bool has_stale_path(const ModelSetup& setup);
   // Each of these returns whether the tunnel has a new path.
   bool set_up_path(const ModelSetup& setup, AdmissionLevel level, bool may_move_partners = true);
   // Tries `edges` without a search. With `allows_drained` they may cross further drained elements.

@@ -9,7 +9,7 @@ constexpr int kGuardRunCount = 16;
 constexpr RunLimits kRaceLimits{.max_effort = kMaxPredictionEffort / 20,
                                 .max_contended_effort = kMaxPredictionEffort / 20,
                                 .min_run_count = 2};
-constexpr std::uint32_t kMaxRaceRunCount = 64;
+constexpr std::uint32_t kMaxRaceRunCount = 16;
 constexpr int kMaxRacePassCount = 3;
 
 }  // namespace
@@ -115,8 +115,8 @@ std::optional<TunnelIndex> PreemptionGuard::restore_victims() {
   return std::nullopt;
 }
 
-PreemptionGuard::Forecast PreemptionGuard::predict_restorations() {
-  head_ends_.restart();
+PreemptionGuard::Forecast PreemptionGuard::predict_restorations(bool has_random_runs) {
+  head_ends_.start_ordered_run();
   std::vector<TunnelIndex> indexes = head_ends_.list_down_tunnels();
   Forecast forecast;
   run_race(indexes, forecast.nominal);
@@ -131,6 +131,14 @@ PreemptionGuard::Forecast PreemptionGuard::predict_restorations() {
   std::ranges::reverse(indexes);
   head_ends_.start_ordered_run();
   run_race(indexes, forecast.possible);
+  // The order matters only if several tunnels have changed, and one of them can preempt.
+  const auto& changed = head_ends_.get_changed_tunnels();
+  if (!has_random_runs || changed.size() < 2 || std::ranges::none_of(changed, [this](TunnelIndex index) {
+        const ModelTunnel& tunnel = model_.get_tunnels()[index];
+        return tunnel.edges.empty() && tunnel.view->spec.priority < kLowestPriority;
+      })) {
+    return forecast;
+  }
   for (std::mt19937 random;
        head_ends_.start_random_run(kRaceLimits) && head_ends_.get_random_run_count() <= kMaxRaceRunCount;) {
     std::ranges::shuffle(indexes, random);

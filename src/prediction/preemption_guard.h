@@ -37,7 +37,7 @@ class PreemptionGuard {
   std::optional<TunnelIndex> try_restorations();
   // Restores all down tunnels. They race with each other, with the moves off drains and with the missing
   // standby paths.
-  Forecast predict_restorations();
+  Forecast predict_restorations(bool has_random_runs = true);
   // Lets later calls see the nominal result of the last try_setup.
   void keep_run();
   // Lets later calls see each missing standby path that has room.

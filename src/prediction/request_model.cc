@@ -227,10 +227,10 @@ void RequestModel::run_pending_requests() {
 
 RequestModel::Phase RequestModel::get_phase(const ModelTunnel& request, bool is_restore) const {
   const Constraints& constraints = request.view->spec.constraints;
-  const bool is_waiting =
-      run_->shortens_bounded_waits &&
-      (is_restore || request.is_head_end_routed() ||
-       ((constraints.max_delay || constraints.max_hops) && !*run_->shortens_bounded_waits));
+  const bool is_waiting = run_->shortens_bounded_waits &&
+                          (is_restore || !request.partners.empty() || !constraints.explicit_hops.empty() ||
+                           ((request.is_protected() || constraints.max_delay || constraints.max_hops) &&
+                            !*run_->shortens_bounded_waits));
   return is_waiting ? Phase::kUnreserved : run_->phase;
 }
 
@@ -439,10 +439,13 @@ std::optional<Reply> RequestModel::search_path(TunnelIndex index, const PendingR
   const Phase phase = get_phase(request, restore.has_value());
   const bool asks_owners =
       phase == Phase::kDeadline || (phase == Phase::kPreemption && spec.priority < kLowestPriority);
-  if (run_->stale_requests && !run_->stale_requests->insert(index).second && !asks_owners) {
+  const bool has_backup_path = restore && !restore->path.empty();
+  // The first search may also miss what earlier writes have released. The link owners judge a backup's path.
+  if (run_->stale_requests && !asks_owners &&
+      (!run_->stale_requests->insert(index).second ||
+       (!has_backup_path && !head_ends_.has_stale_path(setup)))) {
     return std::nullopt;
   }
-  const bool has_backup_path = restore && !restore->path.empty();
   const std::vector<EdgeIndex> old_edges = tunnel.edges;
   const bool may_keep_path = spec.bandwidth_mbps <= tunnel.view->spec.bandwidth_mbps;
   const std::vector<EdgeIndex> suggestion =

@@ -115,7 +115,7 @@ class RequestModel {
     double lag_probability = 0;
     Lag lag = Lag::kNone;
     Phase phase = Phase::kUnreserved;
-    // If set, `phase` applies only to the requests whose waits are short. True includes those with bounds.
+    // If set, `phase` applies only to the requests whose waits are short. True includes pairs and bounds.
     std::optional<bool> shortens_bounded_waits;
     // No record shows a release before those waits end. These requests have found no path so far.
     std::optional<std::set<TunnelIndex>> stale_requests;

@@ -43,6 +43,31 @@ std::pair<PreemptionGuard::Verdict, bool> try_row(std::span<PreemptionGuard* con
   return {verdict, false};
 }
 
+bool has_free_path(const PreemptionGuard::Verdict& verdict) {
+  return verdict.has_path && !verdict.preempts;
+}
+
+// Returns the end of the row's error, unless the row may be written.
+std::optional<std::string> explain_refusal(const NetworkModel& model, const PreemptionGuard::Verdict& verdict,
+                                           bool is_indirect, bool must_stay_up) {
+  if (verdict.guarded_victim) {
+    return fmt::format("; it would {}preempt {}", is_indirect ? "let a down tunnel " : "",
+                       describe_victim(model, *verdict.guarded_victim));
+  }
+  if (must_stay_up && !verdict.has_path) {
+    return "; the tunnel is up, so it was kept as it is";
+  }
+  return std::nullopt;
+}
+
+// If a race takes the free path, the head-end refuses the row, and does not preempt.
+RestoreMode choose_mode(const PreemptionGuard::Verdict& verdict, bool must_stay_up) {
+  if (has_free_path(verdict)) {
+    return RestoreMode::kFreePathOnly;
+  }
+  return must_stay_up ? RestoreMode::kOrdinary : RestoreMode::kAlwaysSave;
+}
+
 void keep_run_with_standbys(PreemptionGuard& guard, const TunnelSpec& spec) {
   guard.keep_run();
   if (spec.protection == Protection::kStandby) {
@@ -128,25 +153,15 @@ void choose_restore_modes(ChangeTarget& target, const ChangeJob& job, bool allow
       const bool must_stay_up = working_tunnels.contains(index);
       const SetupKind kind = must_stay_up ? SetupKind::kRequest : SetupKind::kBackupRequest;
       const auto [verdict, is_indirect] = try_row(guards, index, kind, view);
-      std::string& message = results.row_errors.at(submission.row_index).message;
-      const bool has_free_path = verdict.has_path && !verdict.preempts;
-      if (!allows_preemption && (!has_free_path || verdict.guarded_victim)) {
-        continue;
-      }
-      if (verdict.guarded_victim) {
-        message += fmt::format("; it would {}preempt {}", is_indirect ? "let a down tunnel " : "",
-                               describe_victim(model, *verdict.guarded_victim));
-      } else if (must_stay_up && !verdict.has_path) {
-        message += "; the tunnel is up, so it was kept as it is";
-      } else {
+      if (const auto refusal = explain_refusal(model, verdict, is_indirect, must_stay_up);
+          refusal && allows_preemption) {
+        results.row_errors.at(submission.row_index).message += *refusal;
+      } else if (!refusal && (allows_preemption || has_free_path(verdict))) {
         guard.try_setup(index, kind, &view);  // Later rows may overtake the restorations.
         guard.keep_run();
         keep_run_with_standbys(standby_guard, view.spec);
         submission.is_checked = true;
-        // If a race takes the free path, the head-end refuses the row, and does not preempt.
-        if (!has_free_path) {
-          submission.mode = must_stay_up ? RestoreMode::kOrdinary : RestoreMode::kAlwaysSave;
-        }
+        submission.mode = choose_mode(verdict, must_stay_up);
         wave.push_back(submission);
       }
     }

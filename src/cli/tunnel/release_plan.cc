@@ -114,7 +114,8 @@ class ReleasePlanner {
 
   // Predicts which of the tunnels that are down after `steps` would preempt one whose goal `is_guarded`.
   [[nodiscard]] PreemptionGuard::Forecast predict_restorations(std::span<const Step> steps,
-                                                               bool (GoalTunnel::*is_guarded)() const) const {
+                                                               bool (GoalTunnel::*is_guarded)() const,
+                                                               bool has_random_runs = true) const {
     std::map<TunnelIndex, const PathLayout*> layouts;
     for (const Step& step : steps) {
       layouts[step.index] = &step.layout;
@@ -143,11 +144,13 @@ class ReleasePlanner {
     }
     return PreemptionGuard(std::move(planned),
                            [&](TunnelIndex index) { return (tunnels_[index].*is_guarded)(); })
-        .predict_restorations();
+        .predict_restorations(has_random_runs);
   }
 
   [[nodiscard]] std::set<TunnelIndex> list_preempting_tunnels(const PathRearranger& rearranger) const {
-    const auto forecast = predict_restorations(rearranger.get_steps(), &GoalTunnel::is_up_in_backup);
+    // is_safe_to_stop_after judges each round with the random runs.
+    const auto forecast =
+        predict_restorations(rearranger.get_steps(), &GoalTunnel::is_up_in_backup, /*has_random_runs=*/false);
     const auto indexes = std::views::keys(forecast.possible);
     return {indexes.begin(), indexes.end()};
   }
@@ -155,10 +158,14 @@ class ReleasePlanner {
   // The command may stop after any round, and then every hold ends. So `steps` must not let a further tunnel
   // preempt a working one.
   bool is_safe_to_stop_after(std::span<const Step> steps) {
+    const PreemptionGuard::Forecast forecast = predict_restorations(steps, &GoalTunnel::is_working);
+    if (forecast.possible.empty()) {
+      return true;
+    }
     if (!initial_forecast_) {
       initial_forecast_ = predict_restorations({}, &GoalTunnel::is_working);
     }
-    return !predict_restorations(steps, &GoalTunnel::is_working).find_new_victim(*initial_forecast_);
+    return !forecast.find_new_victim(*initial_forecast_);
   }
 
   // Adds all of `steps` to `safe_steps`, or else the parts that bisection finds to be safe.

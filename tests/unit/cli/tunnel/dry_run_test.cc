@@ -264,9 +264,8 @@ TEST(KnownSeedDryRuns, PredictARestoreThatOnceEndedBeforeItsVictimReturned) {
   EXPECT_EQ(RandomTableTrial(50'841, /*scale=*/1).run_trial().different_count, 0);
 }
 
-// An expected failure: see journal/bugs/dry_run_calls_wrong_row_certain.md.
-TEST(KnownSeedDryRuns, StillMissAPairThatOvertakesAWaitingRow) {
-  EXPECT_NONFATAL_FAILURE(RandomTableTrial(19'730'456, /*scale=*/1).run_trial(), "t0 was predicted to be ok");
+TEST(KnownSeedDryRuns, LetAPairOvertakeARowThatWaitsForARecord) {
+  EXPECT_GT(RandomTableTrial(19'730'456, /*scale=*/1).run_trial().uncertain_count, 0);
 }
 
 TEST(KnownSeedDryRuns, AgreeOnATunnelWhosePartnerHasChanged) {
