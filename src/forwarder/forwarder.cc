@@ -152,7 +152,7 @@ void Forwarder::run_tick() {
 void Forwarder::program_switch() {
   switch_.write_bytes(programmer_.take_output(read_steady_clock()));
   send_acknowledgment();
-  if (programmer_.take_verification()) {
+  if (programmer_.take_verification(read_steady_clock())) {
     set_switch_error(programmer_.find_error(read_steady_clock()));
   }
 }
@@ -173,7 +173,7 @@ void Forwarder::set_switch_error(std::string error) {
       (error.empty() || error != switch_error_ || next_error_report_time_ <= now)) {
     next_error_report_time_ = now + kSwitchVerificationInterval;
     unsent_report_ = {version->boot_id, error};
-    if (std::vector<std::string> links = programmer_.list_working_links(now);
+    if (std::vector<std::string> links = programmer_.take_working_links(now);
         links.size() <= kMaxReportedLinkCount) {
       unsent_report_->links = std::move(links);
     }

@@ -42,6 +42,7 @@ void SwitchProgrammer::handle_disconnected() {
   ports_.clear();
   port_down_times_.clear();
   drop_start_times_.clear();
+  returned_ports_.clear();
 }
 
 std::string SwitchProgrammer::take_output(TimePoint now) {
@@ -173,7 +174,13 @@ void SwitchProgrammer::update_port(const openflow::Port& port, bool is_deleted, 
     port_down_times_.try_emplace(port.number, now);
     track_drops(port.number, now);
   } else {
-    port_down_times_.erase(port.number);
+    // After a longer failure, a report has already omitted the port.
+    if (const auto down = port_down_times_.extract(port.number);
+        down && !is_deleted && down.mapped() + kMinReportedDropTime <= now &&
+        now < down.mapped() + 2 * kPortDownTimeout) {
+      returned_ports_.insert(port.number);
+      needs_lease_ = true;  // The report must precede the tunnels that return after a cut.
+    }
     if (const auto drop = drop_start_times_.extract(port.number);
         drop && drop.mapped() + kMinReportedDropTime <= now &&
         table_.needs_port(port.name, /*includes_lingering=*/false)) {
@@ -236,15 +243,24 @@ tl::expected<void, std::string> SwitchProgrammer::handle_full_table(std::size_t 
   return {};
 }
 
-std::vector<std::string> SwitchProgrammer::list_working_links(TimePoint now) const {
+bool SwitchProgrammer::take_verification(TimePoint now) {
+  const auto has_failed_recently = [&](const auto& entry) { return now < entry.second + kPortDownTimeout; };
+  return drop_start_times_.empty() &&
+         (!returned_ports_.empty() || std::ranges::none_of(port_down_times_, has_failed_recently)) &&
+         std::exchange(has_verification_, false);
+}
+
+std::vector<std::string> SwitchProgrammer::take_working_links(TimePoint now) {
   std::vector<std::string> links;
   for (const auto& [name, number] : ports_) {
     const auto down_time = port_down_times_.find(number);
     if (std::optional<std::string> link = table_.find_link(name);
-        link && (down_time == port_down_times_.end() || now < down_time->second + kPortDownTimeout)) {
+        link && !returned_ports_.contains(number) &&
+        (down_time == port_down_times_.end() || now < down_time->second + kPortDownTimeout)) {
       links.push_back(std::move(*link));
     }
   }
+  returned_ports_.clear();
   return links;
 }
 

@@ -28,15 +28,14 @@ class SwitchProgrammer {
   [[nodiscard]] std::optional<AcknowledgeForwarding> get_programmed_version() const {
     return programmed_version_;
   }
-  // Whether the switch was verified, and its lease renewed, since the last call. While a port drops traffic,
-  // the result waits until the router has moved that traffic, or find_error reports it.
-  [[nodiscard]] bool take_verification() {
-    return drop_start_times_.empty() && std::exchange(has_verification_, false);
-  }
+  // Whether the switch was verified, and its lease renewed, since the last call. While a port may drop
+  // traffic, the result waits until the port returns, the router has had time to move that traffic, or
+  // find_error reports it.
+  [[nodiscard]] bool take_verification(TimePoint now);
   // The number of flows in which other programs have made the switch differ since the last call.
   [[nodiscard]] std::size_t take_foreign_change_count() { return std::exchange(foreign_change_count_, 0); }
-  // Returns the links whose ports exist, and have not stayed down.
-  [[nodiscard]] std::vector<std::string> list_working_links(TimePoint now) const;
+  // Returns the links whose ports exist, have not stayed down, and have not flapped since the last call.
+  [[nodiscard]] std::vector<std::string> take_working_links(TimePoint now);
   // Says why the switch cannot be made equal to the table, or is empty.
   [[nodiscard]] std::string find_error(TimePoint now);
 
@@ -72,6 +71,8 @@ class SwitchProgrammer {
   std::map<openflow::PortNumber, TimePoint> drop_start_times_;
   // The latest port that came up again before the router had moved its traffic, and when.
   std::optional<std::pair<std::string, TimePoint>> flapped_port_;
+  // They have just come up again. Only the router knows whether tunnels still arrive on them.
+  std::set<openflow::PortNumber> returned_ports_;
   bool needs_all_flows_ = true;
   bool has_deferred_flows_ = false;  // At the end of the latest complete round.
 

@@ -43,10 +43,10 @@ class SwitchProgrammerTest : public testing::Test {
 
 TEST_F(SwitchProgrammerTest, VersionIsProgrammedOnlyWithItsLease) {
   EXPECT_FALSE(programmer.get_programmed_version());
-  EXPECT_FALSE(programmer.take_verification());
+  EXPECT_FALSE(programmer.take_verification(now));
   commit_lease();
   EXPECT_EQ(programmer.get_programmed_version(), (AcknowledgeForwarding{1, 7}));
-  EXPECT_TRUE(programmer.take_verification());
+  EXPECT_TRUE(programmer.take_verification(now));
 }
 
 TEST_F(SwitchProgrammerTest, LeaseThatAStallWouldExtendIsReplaced) {
@@ -54,7 +54,7 @@ TEST_F(SwitchProgrammerTest, LeaseThatAStallWouldExtendIsReplaced) {
   EXPECT_EQ(deliver_message(first_counts), openflow::encode_bundle_discard() + encode_lease(21s));
   now += 35s;
   EXPECT_EQ(deliver_message(first_counts), openflow::encode_bundle_discard());
-  EXPECT_FALSE(programmer.take_verification());
+  EXPECT_FALSE(programmer.take_verification(now));
 }
 
 TEST_F(SwitchProgrammerTest, UnreportedFlowPreventsTheLease) {
@@ -110,7 +110,7 @@ TEST_F(SwitchProgrammerTest, PortThatDropsTrafficAndReturnsIsAnError) {
   deliver_message(openflow::BundleCommitted{});
   now += 4s;
   EXPECT_EQ(programmer.find_error(now), "");
-  EXPECT_FALSE(programmer.take_verification());
+  EXPECT_FALSE(programmer.take_verification(now));
   deliver_message(openflow::PortStatus{{2, "east"}});
   EXPECT_THAT(programmer.find_error(now + 4s), HasSubstr("the port east was down"));
   EXPECT_EQ(programmer.find_error(now + 5s), "");
@@ -124,10 +124,21 @@ TEST_F(SwitchProgrammerTest, PortWhoseTrafficTheRouterHasMovedIsNoError) {
   programmer.get_table().remove_entry(entry, now);
   now += 1s;
   EXPECT_EQ(programmer.find_error(now), "");
-  EXPECT_TRUE(programmer.take_verification());
+  EXPECT_TRUE(programmer.take_verification(now + 4s));
   programmer.get_table().set_entry(entry);
   deliver_message(openflow::PortStatus{{2, "east"}});
   EXPECT_EQ(programmer.find_error(now), "");
+}
+
+TEST_F(SwitchProgrammerTest, PortThatFlapsWithoutAnEntryIsOmittedFromOneReport) {
+  commit_lease();
+  deliver_message(openflow::PortStatus{{2, "east", /*is_down=*/true}});
+  now += 4s;
+  EXPECT_FALSE(programmer.take_verification(now));
+  EXPECT_NE(deliver_message(openflow::PortStatus{{2, "east"}}), "");
+  EXPECT_TRUE(programmer.take_verification(now));
+  EXPECT_THAT(programmer.take_working_links(now), testing::IsEmpty());
+  EXPECT_THAT(programmer.take_working_links(now), testing::ElementsAre("east"));
 }
 
 TEST_F(SwitchProgrammerTest, SwitchThatDoesNotAnswerIsAnError) {
