@@ -1,5 +1,7 @@
 // The forwarding table, with a lagging switch at each router. The fixture checks that no label leads into
 // another tunnel, and that the labels of each up tunnel follow its path.
+#include <gtest/gtest-spi.h>
+
 #include "forwarder/flow_table.h"
 #include "scenario.h"
 
@@ -24,12 +26,12 @@ class Forwarding : public Scenario {
     return get_network().get_switches().follow_labels({"a", name});
   }
 
-  // Sends a packet of a/video each 100 us.
-  int count_dropped_packets(Duration duration) {
+  // Sends a packet of a's tunnel `name` each 100 us.
+  int count_dropped_packets(Duration duration, const std::string& name = "video") {
     int count = 0;
     for (; duration > Duration{}; duration -= 100us) {
       run_for(100us);
-      count += follow_labels("video") ? 0 : 1;
+      count += follow_labels(name) ? 0 : 1;
     }
     return count;
   }
@@ -72,6 +74,22 @@ class Forwarding : public Scenario {
     const openflow::Instructions frame = make_flow(push).instructions.value();
     const openflow::Match match = make_flow(entry).match;
     return match.label == frame.pushed_label && (!match.source_mac || match.source_mac == frame.source_mac);
+  }
+
+  // a/video loses its path, and needs that of a/partner. `delays` are those of the forwarders of a to e.
+  void start_partner_move(const std::vector<Duration>& delays) {
+    std::vector<ScenarioLink> links = make_diamond();
+    links.push_back({.name = "ae", .metric = 50, .admin_groups = {"red"}});
+    links.push_back({.name = "ed", .metric = 50});
+    start_network(links);
+    get_network().attach_forwarders(delays);
+    run_for(1s);
+    add_tunnel("a/video",
+               {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.exclude_admin_groups = {"red"}}});
+    add_tunnel("a/partner",
+               {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "video"}});
+    wait_for_convergence();
+    cut_link("bd");
   }
 
   // Returns once d has the pop entries of both the old and the new LSP of a/video.
@@ -551,20 +569,17 @@ TEST_F(Forwarding, NeitherRepairNorRestorationWaits) {
 }
 
 TEST_F(Forwarding, PartnerThatMakesRoomForARestorationDoesNotWait) {
-  std::vector<ScenarioLink> links = make_diamond();
-  links.push_back({.name = "ae", .metric = 50, .admin_groups = {"red"}});
-  links.push_back({.name = "ed", .metric = 50});
-  start_network(links);
-  get_network().attach_forwarders({150ms, 150ms, 150ms, 150ms, 150ms});
-  run_for(1s);
-  add_tunnel("a/video",
-             {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.exclude_admin_groups = {"red"}}});
-  add_tunnel("a/partner", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "video"}});
-  wait_for_convergence();
-  cut_link("bd");
+  start_partner_move({150ms, 150ms, 150ms, 150ms, 150ms});
   run_for(140ms);
   EXPECT_THAT(get_path("a/video"), ElementsAre("ac", "cd"));
   EXPECT_THAT(get_path("a/partner"), ElementsAre("ae", "ed"));
+}
+
+// An expected failure: see journal/bugs/move_loses_packets_after_forwarder_timeout.md.
+TEST_F(Forwarding, PartnerThatMakesRoomForARestorationStillDropsPackets) {
+  start_partner_move({1ms, 1ms, 1ms, 1ms, 50ms});
+  const int dropped_count = count_dropped_packets(500ms, "partner");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0), "dropped_count");
 }
 
 TEST_F(Forwarding, CutWhileAResvIsHeldRestartsTheSetup) {
