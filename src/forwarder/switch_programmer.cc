@@ -171,20 +171,23 @@ tl::expected<void, std::string> SwitchProgrammer::handle_message(const openflow:
 void SwitchProgrammer::update_port(const openflow::Port& port, bool is_deleted, TimePoint now) {
   const std::string old_name = std::exchange(port_names_[port.number], port.name);
   if (port.is_down && !is_deleted) {
-    port_down_times_.try_emplace(port.number, now);
+    // A port that is down from the start, as is the bridge's own, has carried no traffic.
+    if (port_down_times_.try_emplace(port.number, now).second && !old_name.empty()) {
+      port_failure_time_ = now;
+    }
     track_drops(port.number, now);
   } else {
-    // After a longer failure, a report has already omitted the port.
-    if (const auto down = port_down_times_.extract(port.number);
-        down && !is_deleted && down.mapped() + kMinReportedDropTime <= now &&
-        now < down.mapped() + 2 * kPortDownTimeout) {
-      returned_ports_.insert(port.number);
-      needs_lease_ = true;  // The report must precede the tunnels that return after a cut.
-    }
+    const auto down = port_down_times_.extract(port.number);
     if (const auto drop = drop_start_times_.extract(port.number);
         drop && drop.mapped() + kMinReportedDropTime <= now &&
         table_.needs_port(port.name, /*includes_lingering=*/false)) {
       flapped_port_ = {port.name, now};
+    } else if (down && !is_deleted && down.mapped() + kMinReportedDropTime <= now &&
+               now < down.mapped() + 2 * kPortDownTimeout) {
+      // After a longer failure, a report has already omitted the port. This one must precede the tunnels that
+      // return after a cut.
+      returned_ports_.insert(port.number);
+      needs_lease_ |= !has_verification_;
     }
   }
   if (is_deleted) {
@@ -244,9 +247,8 @@ tl::expected<void, std::string> SwitchProgrammer::handle_full_table(std::size_t 
 }
 
 bool SwitchProgrammer::take_verification(TimePoint now) {
-  const auto has_failed_recently = [&](const auto& entry) { return now < entry.second + kPortDownTimeout; };
   return drop_start_times_.empty() &&
-         (!returned_ports_.empty() || std::ranges::none_of(port_down_times_, has_failed_recently)) &&
+         (!returned_ports_.empty() || port_failure_time_ + kPortDownTimeout <= now) &&
          std::exchange(has_verification_, false);
 }
 

@@ -71,6 +71,7 @@ class SwitchProgrammer {
   std::map<openflow::PortNumber, TimePoint> drop_start_times_;
   // The latest port that came up again before the router had moved its traffic, and when.
   std::optional<std::pair<std::string, TimePoint>> flapped_port_;
+  TimePoint port_failure_time_ = TimePoint::min();  // The latest.
   // They have just come up again. Only the router knows whether tunnels still arrive on them.
   std::set<openflow::PortNumber> returned_ports_;
   bool needs_all_flows_ = true;

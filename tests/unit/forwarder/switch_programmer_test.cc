@@ -135,10 +135,14 @@ TEST_F(SwitchProgrammerTest, PortThatFlapsWithoutAnEntryIsOmittedFromOneReport) 
   deliver_message(openflow::PortStatus{{2, "east", /*is_down=*/true}});
   now += 4s;
   EXPECT_FALSE(programmer.take_verification(now));
-  EXPECT_NE(deliver_message(openflow::PortStatus{{2, "east"}}), "");
+  EXPECT_EQ(deliver_message(openflow::PortStatus{{2, "east"}}), "");
   EXPECT_TRUE(programmer.take_verification(now));
   EXPECT_THAT(programmer.take_working_links(now), testing::IsEmpty());
   EXPECT_THAT(programmer.take_working_links(now), testing::ElementsAre("east"));
+
+  deliver_message(openflow::PortStatus{{2, "east", /*is_down=*/true}});
+  now += 1s;
+  EXPECT_EQ(deliver_message(openflow::PortStatus{{2, "east"}}), encode_lease(24s));
 }
 
 TEST_F(SwitchProgrammerTest, SwitchThatDoesNotAnswerIsAnError) {
