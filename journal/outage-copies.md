@@ -23,7 +23,21 @@ Only the last was built.
 - **An outage in that overlap** was listed, but counted as unknown. The router's unknown time now starts after the last stored outage, and the time before it is unknown only for each tunnel, which yields to outages.
 - **A restart waits for a running write of a copy,** since `execve` waits for a thread that syncs. So a transfer syncs each chunk, and a restart cancels a long check.
 
+## Measurements
+
+All with `-O1` programs on a loaded machine.
+
+| What | Result |
+| --- | --- |
+| The thread of the copies, on 60 idle routers with 4,000 tunnels | 0.010 cores, a tenth of all their CPU time. A patch costs a replica about 1.7 ms, with its syncs |
+| The same in the 8 s after a cut with 320 outages | 0.27 CPU s, beside 1.3 s of the event loops. It starts after the repairs |
+| The same over 10 cuts in 40 s | 2.5 CPU s of 21 with a patch each second. 1.4 s with merged patchsets, and one patch in 8 s after a burst of 4. The two changes were not measured apart |
+| A file of 233 MB to three replicas, one of which restarted meanwhile | 33 s. The slowest write of a saved request took 150 ms, and no router exceeded 24 MiB |
+| Its fetch on an empty disk | 9 s |
+| An upgrade from 0.3.0 one router at a time, a rollback and a second upgrade, with a lost disk after each upgrade | Every outage returned |
+
 ## What remains
 
 A replica that is unreachable while its owner fetches may have later records than the others. They are overwritten when it returns, and that time stays unknown. They had not reached a majority.
-After a crash or a stop with an unsent transaction, the replicas get the whole file, because the backlog is in memory.
+After a crash, a stop or a restart with an unsent transaction, the replicas get the whole file, because the backlog is in memory.
+Testers found four bugs in the first version, two of which lost records: a [closed session](bugs/old_outage_file_overwrites_copies.md) and an [unreadable file](bugs/deleted_outage_file_overwrites_copies.md) each let a comparison pass. Both were shortcuts that spared a start a wait.
