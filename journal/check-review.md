@@ -163,6 +163,8 @@ A model that wrote none of them read each hunk since `5526f59b` that alters a te
 | `SingleReplica.*`, the census test of `Forwarding`, `EmptyDiskWithTwoReplicas…`, `test_operator_recovers_without_the_quorum` | As strict | Each had pinned a wait that was the bug. The same assertions hold with the witnesses away |
 | `FormerReplicas…Refuted`, `ReplicaChangeExploration`, `RepairEvidence`, the idle token bucket, `SilentCutStartsAt…` | Stricter | More cases, fewer exclusions or closer bounds |
 | The damaged heartbeat, the memory of concurrent queries, the simulated forwarder, the autogroup, the transport's ports, two mutations | As strict | The same assertions, with a set-up that matches the product |
+| `PatchesKeepTheCopiesEqual…` (9 s instead of 2 s) and `PortWhoseTrafficTheRouterHasMoved…` (5 s instead of 1 s), which are new | Wider, forced by fixes | Patches are now merged, and a port on which tunnels only arrive is now watched. The results that they assert are unchanged |
+| The wait in `test_a_neighbor_that_only_dials_…` | As strict | A handshake proves the reconnection, and does not depend on the link's measured rate |
 | Expected failures with a new trigger or seed | As strict | They show what remains, and regular tests have the old cases. |
 | `EarlierPath.ThroughARouterThatStaysDown…`, which are new | As strict | Stopping all routers left the head-end without its quorum, so that form failed in its set-up. Another test stops all routers |
 
@@ -187,7 +189,7 @@ A model that wrote none of them read each hunk since `5526f59b` that alters a te
 | Fixed | The unreplicated outages, the flapping link, the new group, the needless preemption amid faults, the retained drain, the `tls_group`, the standby that was released in vain, the memory of queries, and two dead replicas |
 | Fixed, at a stated cost | The census: its five seeds also pass under the old readiness rule, but any crashed router now needs a witness. Preemption without a quorum: an unanswered write may now preempt |
 | Narrowed, and the rest is a known issue | Former replicas |
-| Narrowed, and the rest is a limit | Slow disks (a sync of 1.3 s instead of 0.6 s), the attacker on a link, the refused reload (whose tunnels move and return), and the delay search (whose last fallback remains) |
+| Narrowed, and the rest is a limit | Slow disks (a sync of 1.3 s instead of 0.6 s), the attacker on a link, the refused reload (whose tunnels move and return), the delay search (whose last fallback remains), and the large record on a slow link (128 KiB still take 16 s) |
 | Marked, not changed | A move that gives way still has the cause `reoptimization`, with a flag. The return after a refused reload has that cause without one |
 | No router changed | The reused label was the simulator's error |
 | Mitigated, but unproven | The late router still overestimates its link, and no test has that trigger |
