@@ -110,6 +110,6 @@ A list of forbidden victims in each write was the next plan. It was dropped: a s
 | A tunnel that could already preempt in some order hid every new risk | Risks are compared as pairs of a preemptor and a victim, and in the nominal run alone |
 | The plan read the reservation of a deleted tunnel, which seemed to block a held one | It waits one poll interval first |
 
-With 64 orders, on 8,000 seeds from 19730000, the failed trials fell from 10 to 0, and the complete restores from 4,575 to 4,566. On 12,000 fresh seeds from 19800000, 2 fail.
+With 64 orders, on 8,000 seeds from 19730000, the failed trials fell from 10 to 0, and the complete restores from 4,575 to 4,566. On 12,000 fresh seeds from 19800000, 2 failed. With 16 orders, 4 of 8,000 seeds from 19900000 fail.
 
 **Open.** A tunnel that is saved as down can move its partner, and so free a link for another one. After an interrupted swap, a tunnel can come up on a path that a held one then preempts. `KnownSeedRestores.StillLetAHeldTunnelOrASecondWritePreempt` expects those failures.

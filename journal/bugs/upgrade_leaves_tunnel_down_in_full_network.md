@@ -15,5 +15,6 @@ Status: open for the plain restart from 0.1.0, which stored no paths; the manual
   no tunnel down in 4 runs, and gaps of 1 to 6 s left 1 to 7 down in 9 of 12. The old routers see a partition, reroute, and save those paths, so no change of the new release can prevent that.
   So the upgrade ends with [`apply BACKUP --return-to-paths`](../restore-releases.md#returning-every-tunnel-for-an-upgrade), which returns every tunnel to its path.
   Its test is `test_return_to_paths_moves_tunnels_that_block_nothing` in tests/lab/test_backups.py.
-  New routers that start before their neighbors reroute too: [staggered_restart_leaves_tunnel_down_in_full_network](staggered_restart_leaves_tunnel_down_in_full_network.md) shows that without an old release, and has ideas for a fix.
+  New routers that start before their neighbors reroute too: [staggered_restart_leaves_tunnel_down_in_full_network](staggered_restart_leaves_tunnel_down_in_full_network.md) shows that without an old release.
+  Its waits and claims need saved paths, so they cannot help a start on the files of 0.1.0.
 - **Test:** `tests/known_issues/scripts/upgrade_leaves_tunnel_down_in_full_network.py`, expected to fail.

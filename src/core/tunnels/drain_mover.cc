@@ -24,6 +24,7 @@ void DrainMover::handle_graph_changes(const GraphChanges& changes) {
     drain_time_ = next_check_time_ = get_now();
     query_time_ = kNever;
     blocked_tunnels_.clear();
+    retried_tunnels_.clear();
   }
   has_ted_improved_ |= changes.has_external_trigger() || changes.has_bandwidth_increase;
 }
@@ -65,7 +66,7 @@ void DrainMover::handle_move_ended(const Setup& move) {
 void DrainMover::run_due_work() {
   has_ted_improved_ &= !blocked_tunnels_.empty();
   if (get_next_deadline() <= get_now()) {
-    has_ted_improved_ = false;
+    retried_tunnels_ = std::exchange(has_ted_improved_, false) ? std::set<TunnelId>() : blocked_tunnels_;
     last_retry_time_ = get_now();
     unsignaled_tunnels_.clear();
     reviews_.due.merge(std::exchange(blocked_tunnels_, {}));

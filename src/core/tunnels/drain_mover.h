@@ -18,6 +18,10 @@ class DrainMover : HeadEndPart {
   // For an idle `tunnel` on a drained element. Returns false if it is known to have no way off.
   bool schedule_move(Tunnel& tunnel);
   void handle_move_ended(const Setup& move);
+  // Whether only the timer has just made the tunnel search again for a way off its drain.
+  [[nodiscard]] bool is_periodic_retry(TunnelId id) const {
+    return get_now() < last_retry_time_ + kMoveTimeout && retried_tunnels_.contains(id);
+  }
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
 
@@ -37,6 +41,7 @@ class DrainMover : HeadEndPart {
   std::array<TimePoint, kPriorityCount> start_times_{};
   std::set<TunnelId> blocked_tunnels_;     // Their moves have failed.
   std::set<TunnelId> unsignaled_tunnels_;  // The blocked tunnels whose moves sent no Path.
+  std::set<TunnelId> retried_tunnels_;     // By the last retry, if only the timer has caused it.
   bool has_ted_improved_ = false;
   TimePoint last_retry_time_;
 };

@@ -247,16 +247,18 @@ TimePoint HeadEnd::get_next_deadline() const {
 }
 
 void HeadEnd::fill_status(StatusView& status) const {
+  const bool has_pending_setups =
+      queue_.has_pending_work([this](TunnelId id) { return moves_.is_periodic_retry(id); });
   for (const auto& [id, tunnel] : table_.get_all()) {
     if (tunnel->saved) {
       ++(tunnel->is_up() ? status.up_tunnel_count : status.down_tunnel_count);
       status.missing_standby_count +=
           tunnel->is_protected() && tunnel->find_ready_standby() == nullptr ? 1 : 0;
     }
-    status.has_pending_moves |= tunnel->is_moving() && queue_.has_pending_work();
+    status.has_pending_moves |= tunnel->is_moving() && has_pending_setups;
   }
   status.has_pending_moves |= moves_.has_pending_work();
-  status.has_pending_work |= queue_.has_pending_work() || moves_.has_pending_work() ||
+  status.has_pending_work |= has_pending_setups || moves_.has_pending_work() ||
                              requests_.has_pending_work() || lifecycle_.has_lost_tunnels();
   status.max_tunnels = settings_.max_tunnels;
   signaler_.fill_status(status);
@@ -270,8 +272,10 @@ void HeadEnd::finish_setup(std::optional<SetupResult> result) {
   Setup& setup = *result->setup;
   if (setup.lsp && setup.get_policy().drain_use == DrainUse::kSavedPath &&
       ted_.count_drained(setup.lsp->edges) > 0) {
-    // A drain move could take the saved path of a tunnel that has not returned yet.
-    setup.tunnel->earliest_drain_move = context_.now.monotonic + settings_.timers.request_timeout;
+    // A drain move could take the saved path of a tunnel that has not returned yet. The time that this one
+    // has waited counts, so that the waits together end within P4's deadline.
+    setup.tunnel->earliest_drain_move = std::max(setup.started + settings_.timers.request_timeout,
+                                                 context_.now.monotonic + get_max_ted_lag(settings_.timers));
   }
   if (setup.is_request()) {
     requests_.finish_setup(std::move(*result));

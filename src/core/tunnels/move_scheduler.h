@@ -45,8 +45,10 @@ class MoveScheduler : HeadEndPart {
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool has_pending_work() const {
-    return !reviews_.due.empty() || !reviews_.deferred.empty() || reoptimizer_.has_pending_work();
+    return !std::ranges::all_of(reviews_.due, [this](TunnelId id) { return is_periodic_retry(id); }) ||
+           !reviews_.deferred.empty() || reoptimizer_.has_pending_work();
   }
+  [[nodiscard]] bool is_periodic_retry(TunnelId id) const { return drain_mover_.is_periodic_retry(id); }
   void fill_status(StatusView& status) const { reoptimizer_.fill_status(status); }
 
  private:

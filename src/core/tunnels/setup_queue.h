@@ -56,8 +56,12 @@ class SetupQueue : HeadEndPart {
   // The bandwidth of the largest blocked restoration, or 0.
   [[nodiscard]] Mbps find_needed_mbps() const;
   [[nodiscard]] bool has_queued_setups() const { return !queued_.empty(); }
-  [[nodiscard]] bool has_pending_work() const {
-    return !queued_.empty() || !retries_.empty() || !timers_.empty();
+  // The search of a move whose tunnel `is_periodic_retry` does not count.
+  [[nodiscard]] bool has_pending_work(const std::function<bool(TunnelId)>& is_periodic_retry =
+                                          [](TunnelId /*id*/) { return false; }) const {
+    return !retries_.empty() || !timers_.empty() || std::ranges::any_of(queued_, [&](const Key& key) {
+      return key.work_class != WorkClass::kMove || !is_periodic_retry(key.tunnel);
+    });
   }
 
  private:

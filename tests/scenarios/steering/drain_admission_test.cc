@@ -43,7 +43,9 @@ TEST_F(DrainAdmission, OwnerRefusesAMoveOffAnotherDrain) {
 
 TEST_F(DrainAdmission, RetryOfATunnelWithoutAnotherPathIsNoPendingWork) {
   start_network({{"ab"}});
-  add_tunnel("a/video", {.tail_end = "b", .bandwidth_mbps = 100});
+  for (int index = 0; index < 500; ++index) {  // A retry takes several slices.
+    add_tunnel("a/t" + std::to_string(index), {.tail_end = "b", .bandwidth_mbps = 1});
+  }
   set_drain({DrainKind::kLink, "ab"}, true);
   wait_for_convergence();
 
@@ -57,6 +59,25 @@ TEST_F(DrainAdmission, RetryOfATunnelWithoutAnotherPathIsNoPendingWork) {
   }
   run_for(100ms);
   EXPECT_EQ(pending_count, 0);
+}
+
+TEST_F(DrainAdmission, TunnelThatReturnsLateToItsSavedPathLeavesItsDrainSoon) {
+  start_network({{"ab"}, {"bd"}, {"ac", 1000, 30}, {"cd", 1000, 30}, {"ae"}});
+  add_tunnel("a/video", {.tail_end = "d", .bandwidth_mbps = 100});
+  cut_link("cd");
+  set_drain({DrainKind::kLink, "ab"}, true);
+  wait_for_convergence();
+  apply_action(KillRouterAction{"a"});
+  cut_link("bd");
+  apply_action(StartRouterAction{"a"});
+  run_for(6s);
+  repair_link("bd");
+  run_for(500ms);
+  ASSERT_THAT(get_path("a/video"), testing::ElementsAre("ab", "bd"));
+
+  repair_link("cd");
+  run_for(3s);
+  EXPECT_THAT(get_path("a/video"), testing::ElementsAre("ac", "cd"));
 }
 
 TEST_F(DrainAdmission, KnownDrainOfARouterWaivesNoDrainOfItsLink) {

@@ -268,6 +268,19 @@ TEST(KnownSeedDryRuns, LetAPairOvertakeARowThatWaitsForARecord) {
   EXPECT_GT(RandomTableTrial(19'730'456, /*scale=*/1).run_trial().uncertain_count, 0);
 }
 
+// An expected failure: see journal/bugs/dry_run_calls_wrong_row_certain.md.
+TEST(KnownSeedDryRuns, StillCallAWrongVerdictCertain) {
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    for (const unsigned seed : {19'730'218U, 19'730'415U}) {
+      RandomTableTrial(seed, /*scale=*/1).run_trial();
+    }
+  }
+  ASSERT_GT(failures.size(), 0);
+  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("was predicted to be"));
+}
+
 TEST(KnownSeedDryRuns, AgreeOnATunnelWhosePartnerHasChanged) {
   EXPECT_EQ(RandomTableTrial(15'100'465, /*scale=*/1).run_trial().different_count, 0);
 }
