@@ -70,6 +70,7 @@ With the rule, 1,500 seeds of each of its two kinds passed, and 480 of each at t
 
 - **A router that reaches none of its witnesses stays not ready after a crash or a stop,** unless known records show that at most one other router is unreachable. It signals and forwards its saved tunnels meanwhile, and `router restart` needs no witness.
   The checkers' rule for readiness had to admit exactly this case, which 10 of 1,500 seeds of `sim explore` reach.
+  They still report seed 70631544, in which a router crashes during a change of replicas, and then waits for the witnesses of its previous set. By its message that is this case, but the checkers judge the list by the new set.
 - A start is ready only after the first adjacency to a witness, or one poll.
 - A change that former replicas may miss takes one flood and a second epoch longer. It waits for a dead witness, or one of release 0.3.0, until that or enough former replicas return, or the operator runs `recover`.
 - A router with one replica no longer needs every router for a start.
