@@ -107,6 +107,7 @@ void export_links(const HandoverModules& modules, wire::Handover& handover) {
     encoded.set_link(to_integer(loss.link));
     encoded.set_failure_unix_us(encode_time(loss.failure_time));
     encoded.set_detection_unix_us(encode_time(loss.detection_time));
+    encoded.set_is_abrupt(loss.is_abrupt);
   }
 }
 
@@ -132,7 +133,7 @@ void import_adjacencies(const HandoverModules& modules, const wire::Handover& ha
   }
   for (const wire::HandoverLinkLoss& loss : handover.link_losses()) {
     adjacencies.get_loss_log().import_loss({LinkId{loss.link()}, decode_unix_time(loss.failure_unix_us()),
-                                            decode_unix_time(loss.detection_unix_us())});
+                                            decode_unix_time(loss.detection_unix_us()), loss.is_abrupt()});
   }
 }
 
