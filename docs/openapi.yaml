@@ -1209,6 +1209,7 @@ components:
               epoch: {type: integer}
               index: {type: integer}
               failure: {type: string, description: "Why the replica cannot acknowledge a write, or empty."}
+              lacks_outages: {type: boolean, description: "Its copy of the outage records keeps failing, or a large first one is still on its way."}
         drains: {type: array, items: {$ref: "#/components/schemas/Drain"}}
         counters:
           type: object

@@ -23,6 +23,7 @@ A third of the first failures were the test's. Each pass made it sleep for 1 s, 
 | --- | --- | --- | --- |
 | 100; 6,600 | 74,303; 14,445 | One of 26 ms, behind two crashed routers | 0 |
 | 152; 10,000, the density of the first report | 96,669; 10,249 | 0.5 s and 0.2 s of two tunnels: the withdrawn outage, and the kept link | 0 |
+| The same, after all fixes | 97,840; 6,590 | 17, 85 and 146 ms of three tunnels, each before a second failure of the path that dates its outage | 0 |
 
 ## An independent checker
 

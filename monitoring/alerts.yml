@@ -104,6 +104,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not write its outage file"
 
+      # A copy that keeps failing is retried every 5 minutes.
+      - alert: PomonaOutagesNotCopied
+        expr: increase(pomona_outage_copy_failures_total[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot copy its outage file to a replica"
+
       # The repair of a router's own copy precedes its first scrape, so the counter starts above 0. After a restart, an
       # unchanged value is a new repair. last_over_time bridges failed scrapes.
       - alert: PomonaLogCopyRepaired

@@ -4,7 +4,7 @@ Status: fixed
 - **Symptom:** With 200 faults on 600 routers and 16 cores, outages did not cover 1,796 and 1,036 downtimes.
 - **Cause:** Several. Six were traced at the time, among them to [hidden_first_failure_shortens_outage](hidden_first_failure_shortens_outage.md). [record-comparison.md](../record-comparison.md) has the runs that found the others.
 - **Fix:** One for each row of the table below.
-- **Limits:** The check was repeated at the same density, but with 152 routers. [Wrong](clock_offset_lengthens_outage.md) [clocks](quick_reboot_with_wrong_clock_moves_records.md) still falsify outages.
+- **Limits:** The check was repeated at the same density, but with 152 routers. Three of 104,000 downtimes still lacked up to 146 ms, before a second failure of their paths. Nothing bounds that by 0.2 s if the first failure's report misses its outage. [Wrong](clock_offset_lengthens_outage.md) [clocks](quick_reboot_with_wrong_clock_moves_records.md) still falsify outages.
 - **Cost:** One more pass when a stored outage ends. A repair compares its two routes once.
 
 | Error | Cause | Test, in `OutageRecords` unless it names another suite |

@@ -206,6 +206,17 @@ def test_a_deleted_outage_file_returns_from_the_replicas(lab):
     assert list_outages(lab, "r0/video") == outages
 
 
+def test_a_copy_that_cannot_be_written_fails_the_check_of_redundancy(lab):
+    wait_until(lambda: read_copied_time_us(lab))
+    path = get_data_directory(lab, "r1") / "outage-copy-r0.db"
+    path.with_suffix(".db.partial").joinpath("obstacle").mkdir(parents=True)
+    path.unlink()
+    lab.add_tunnel("r0", "audio", "r1", 1)
+    wait_until(lambda: any(replica["lacks_outages"] for replica in lab.fetch("r0", "status")["replicas"]))
+    result = lab.run("check", "--redundant", expected_status=1)
+    assert "outage records on its replica r1" in result.stdout + result.stderr
+
+
 def test_erasing_a_log_erases_the_copies_of_its_outages(lab):
     wait_until(lambda: read_copied_time_us(lab))
     lab.run("lab", "kill", "r0")

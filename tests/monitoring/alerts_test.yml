@@ -158,6 +158,18 @@ tests:
           - exp_labels: {severity: warning, instance: r1}
             exp_annotations: {summary: r1 could not write its outage file}
 
+  - name: an outage copy that keeps failing
+    interval: 1m
+    input_series:
+      - {series: 'pomona_outage_copy_failures_total{instance="r1"}', values: 0+1x20}
+      - {series: 'pomona_outage_copy_failures_total{instance="r2"}', values: 0 1x19}
+    alert_rule_test:
+      - alertname: PomonaOutagesNotCopied
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: r1 cannot copy its outage file to a replica}
+
   - name: an outage file that was replaced before the first scrape
     interval: 1m
     input_series:

@@ -32,6 +32,9 @@ std::optional<std::string> find_redundancy_error(const StatusView& status, const
     if (!replica.is_connected || !replica.is_caught_up) {
       return fmt::format("has no current copy on its replica {}", replica.name);
     }
+    if (replica.lacks_outages) {
+      return fmt::format("has no current copy of its outage records on its replica {}", replica.name);
+    }
   }
   const std::vector<std::string> replicas = list_replica_names(status);
   if (const std::size_t expected_count = std::min(kReplicaCount, router_count - 1);

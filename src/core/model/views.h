@@ -148,7 +148,8 @@ struct ReplicaView {
   bool is_caught_up = false;
   std::uint64_t epoch = 0;
   std::uint64_t index = 0;
-  std::string failure;  // Why the replica cannot acknowledge a write, or empty.
+  std::string failure;         // Why the replica cannot acknowledge a write, or empty.
+  bool lacks_outages = false;  // Only the daemon knows it.
 };
 
 // Totals since the router's start, by name.

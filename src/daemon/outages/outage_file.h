@@ -38,6 +38,7 @@ struct OutageCommit {
   OutagePosition base;
   OutagePosition position;
   std::optional<std::string> patchset;  // Leads from `base` to `position`, unless that would be too large.
+  std::int64_t file_bytes = 0;
 };
 
 constexpr std::int64_t to_unix_us(UnixTime time) {

@@ -183,6 +183,7 @@ void OutageReplicator::handle_commit(OutageCommit commit) {
   if (is_comparing()) {
     return;
   }
+  file_bytes_ = commit.file_bytes;
   if (std::exchange(last_position_, commit.position) != commit.base || !commit.patchset) {
     clear_backlog();
   }
@@ -364,6 +365,16 @@ void OutageReplicator::report_failure(std::string& last_message, const std::stri
   if (std::exchange(last_message, message) != message) {
     report_("outage_copy_failed", message);
   }
+}
+
+bool OutageReplicator::lacks_copy(const std::string& name) const {
+  const auto entry = replicas_.find(name);
+  if (entry == replicas_.end() || entry->second.session != Replica::Session::kOpen) {
+    return false;
+  }
+  const bool has_copy = entry->second.position.value_or(OutagePosition()) != OutagePosition();
+  return (!has_copy && std::cmp_greater(file_bytes_, kMaxOutageChunkBytes)) ||
+         entry->second.retry_interval > kCopyRetryInterval;
 }
 
 bool OutageReplicator::is_source(const std::string& name) const {

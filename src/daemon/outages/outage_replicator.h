@@ -45,6 +45,8 @@ class OutageReplicator {
 
   void run_due_work(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const { return deadline_; }
+  // Whether `name` has no copy of a file whose transfer takes more than a moment, or fails repeatedly.
+  [[nodiscard]] bool lacks_copy(const std::string& name) const;
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
 
  private:
@@ -111,6 +113,7 @@ class OutageReplicator {
   std::optional<OutagePosition> last_position_;  // Of the last commit since.
   std::deque<OutageCommit> backlog_;             // Consecutive commits up to that one.
   std::size_t backlog_bytes_ = 0;
+  std::int64_t file_bytes_ = 0;
   TimePoint next_snapshot_time_;
   TimePoint deadline_;
   std::string file_error_;

@@ -172,7 +172,8 @@ void OutageStore::commit_transaction(Heartbeat& next) {
           {++next.transaction_count, next.recorded_until_unix_us});
   OutageCommit commit{position_,
                       {query_integer("SELECT epoch FROM progress"), next.transaction_count},
-                      transaction_->make_patchset()};
+                      transaction_->make_patchset(),
+                      read_used_bytes()};
   transaction_.reset();
   connection_->execute_script("COMMIT");
   position_ = commit.position;
@@ -502,6 +503,12 @@ void OutageStore::finish_pass(UnixTime recorded_until) {
   }
 }
 
+std::int64_t OutageStore::read_used_bytes() {
+  return query_integer(
+      "SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, "
+      "pragma_page_size");
+}
+
 void OutageStore::enforce_limits(Instant now, const OutageLimits& limits) {
   if (now.monotonic >= next_expiry_time_) {
     next_expiry_time_ = now.monotonic + kExpiryInterval;
@@ -511,11 +518,6 @@ void OutageStore::enforce_limits(Instant now, const OutageLimits& limits) {
       delete_records(to_unix_us(std::min(expiry_time, complete_since + kMaxExpiredTime)));
     }
   }
-  const auto read_used_bytes = [this] {
-    return query_integer(
-        "SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, "
-        "pragma_page_size");
-  };
   // A lowered limit takes effect in steps, so that no heartbeat is late.
   constexpr int kMaxStepCount = 16;
   for (int step = 0;

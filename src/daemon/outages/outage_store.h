@@ -125,6 +125,7 @@ class OutageStore {
   void merge_previous_outage(OpenOutage& outage, const OutageUpdate& update);
   void count_outage(OpenOutage& outage, UnixTime until);
   void finish_pass(UnixTime recorded_until);
+  std::int64_t read_used_bytes();
   void enforce_limits(Instant now, const OutageLimits& limits);
   void delete_records(std::int64_t until_unix_us);
 

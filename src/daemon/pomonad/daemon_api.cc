@@ -130,7 +130,7 @@ StatusView Daemon::get_status() {
   status.log_level = get_enum_name(configuration_.router.log_level);
   status.settings_digest = configuration_.settings_digest;
   status.peer_address_digest = configuration_.peer_address_digest;
-  records_->add_counters(status.counters);
+  records_->fill_status(status);
   const TransportCounters transport = host_.get_transport_counters();
   status.counters.insert({{"wakeups", loop_.get_wakeup_count()},
                           {"slices", host_.get_slice_count()},

@@ -258,11 +258,14 @@ OutageSource RecordService::write_batch(const OutageBatch& batch, const OutageLi
   return source;
 }
 
-void RecordService::add_counters(Counters& counters) const {
-  counters.insert({{"outages", writer_state_.outage_count},
-                   {"outage_us", writer_state_.outage_us},
-                   {"outage_write_failures", writer_state_.failure_count},
-                   {"outage_copy_failures", replication_.get_replicator().get_failure_count()}});
+void RecordService::fill_status(StatusView& status) const {
+  for (ReplicaView& replica : status.replicas) {
+    replica.lacks_outages = replication_.get_replicator().lacks_copy(replica.name);
+  }
+  status.counters.insert({{"outages", writer_state_.outage_count},
+                          {"outage_us", writer_state_.outage_us},
+                          {"outage_write_failures", writer_state_.failure_count},
+                          {"outage_copy_failures", replication_.get_replicator().get_failure_count()}});
 }
 
 template <typename Result>

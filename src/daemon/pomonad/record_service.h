@@ -30,7 +30,7 @@ class RecordService final : public RecordBackend {
   // Call it after each slice.
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
-  void add_counters(Counters& counters) const;
+  void fill_status(StatusView& status) const;
   // Returns whether the file has all that happened before `time`, and no write is running. Otherwise it
   // starts a pass as soon as it may.
   bool flush_records(TimePoint time);

@@ -304,6 +304,7 @@ void visit_fields(auto& fields, Is<ReplicaView> auto& replica) {
   fields.add("epoch", replica.epoch);
   fields.add("index", replica.index);
   fields.add("failure", replica.failure);
+  fields.add_optional("lacks_outages", replica.lacks_outages);
 }
 
 void visit_fields(auto& fields, Is<StatusView> auto& status) {

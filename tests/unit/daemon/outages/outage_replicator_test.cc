@@ -317,6 +317,13 @@ TEST_F(OutageReplication, ReplicaGetsTheWholeFileAfterALargeTransactionOrTheLoss
   write_outages(1);
   run_for(5s);
   expect_equal_copies();
+  EXPECT_FALSE(replicator->lacks_copy("c"));
+
+  fs::remove(get_copy_path("c"));
+  create_directories(get_copy_path("c") += ".partial/obstacle");
+  write_outages(1);
+  run_for(2s);
+  EXPECT_TRUE(replicator->lacks_copy("c"));
 }
 
 TEST_F(OutageReplication, ReplicaOfAnEarlierReleaseGetsNoFrame) {
