@@ -37,7 +37,7 @@ The first guess was that the failures were cycles, in which displaced tunnels ho
 Where all routers stop, the failures of 1,000 networks fell from 13 to 0 with one priority, and from 262 to 39 with three. Where half of them stop, they fell only from 19 to 9, and from 288 to 243.
 
 - **Detours.** A transit router detoured the attempt on a last path that was full, and so made the search that the hold-down forbids.
-- **The wait is 6 s after the last change.** On 2,000 networks, 90 failed with 6 s, 86 with 7.5 s and 85 with 10.5 s. A router may never return, and the tunnel, its standby 2 s later and their records must then fit into P4's 10 s.
+- **The wait is 6 s after the last change.** On 2,000 networks, 90 failed with 6 s, 86 with 7.5 s and 85 with 10.5 s. A router may never return, and the tunnel, its standby 2 s later and their records must then fit into P4's 10 s. In the exploration seed 70628051, a database showed a return 3.6 s after the last change, so a return now renews only 4 s. Of the table's networks, 42 then fail where all routers stop, and still 252 where half of them do.
 - **The wait first applied before the search.** The reason of a down tunnel then stayed stale, so it now applies to the path that the search has found.
 - **Waiting at running head-ends failed.** A victim waited 6 s after its preemptor's head-end had died, and each exemption cost most of the gain. A waiting tunnel lost [a repaired link or freed bandwidth](bugs/request_takes_returned_link_from_held_restoration.md) to requests and moves, and missed [its claims](bugs/absence_hold_outlasts_claim_window.md).
   After a start, the waiting tunnel goes before the requests and moves of its own head-end. Those of other head-ends can overtake it, as they could while its head-end was down, and the wait prolongs that time.

@@ -71,7 +71,9 @@ std::optional<TimePoint> LinkUpHoldDown::hold_path(const Setup& setup, std::span
   const bool awaits_router =
       last_route.empty() ? has_unreachable_router() : crosses_unreachable_router(last_route);
   const Duration wait = awaits_router ? kAbsenceHoldDown : last_route.empty() ? kMaxHoldDown : Duration{};
-  const TimePoint end = std::min(limit, std::max(last_return_time_, setup.started) + wait);
+  // The database may show a return seconds after the last change, so a return renews only part of the wait.
+  const TimePoint end = std::min(
+      limit, std::max(setup.started + wait, last_return_time_ + std::min(wait, kTopologySettlingTime)));
   if (end <= get_now()) {
     return std::nullopt;
   }
