@@ -86,6 +86,7 @@ Each entry records a design decision: the problem, the options with their number
 | [change-records](change-records.md) | Where is it recorded who changed a request? |
 | [outage-records](outage-records.md) | How is every outage recorded, across a crash and off the restoration's path? |
 | [outage-copies](outage-copies.md) | How do the outage records outlast a lost disk? |
+| [record-comparison](record-comparison.md) | Do the outage records agree with what really happened? |
 | [record-clock](record-clock.md) | How do records stay true when the clock steps, or evidence is missing? |
 | [replica-placement](replica-placement.md) | Which routers hold the copies? |
 | [deployment-consent](deployment-consent.md) | When does `config generate` need consent to lose data? |

@@ -26,11 +26,30 @@ Each cell has the p99 restoration time in ms of three runs, in their order. No r
 | `34107e54`, the first with repairs around a whole region | 31, 48, 48 | 100, 237, 127 | 64, 83, 78 | 61, 108, 90 | 557, 691, 694 |
 | 0.3.0, on a quiet host | 30, 37, 31 | 80, 75, 71 | 46, 55, 52 | 49, 67, 48 | 488, 527, 512 |
 | `7c5c555b`, with all changes below | 36, 35, 37 | 88, 75, 92 | 61, 63, 73 | 67, 59, 71 | 523, 496, 521 |
+| 0.3.0, quiet | 32, 35, 33 | 75, 82, 72 | 52, 56, 42 | 53, 50, 67 | 492, 509, 494 |
+| `8aa1763f`, with outage copies, witnesses and younger evidence | 35, 36, 41 | 90, 84, 82 | 74, 75, 83 | 92, 72, 60 | 745, 748, 772 |
+| 0.3.0, quiet | 35, 29, 32 | 71, 70, 66 | 53, 65, 47 | 54, 56, 52 | 492, 499, 477 |
+| `d1bcdd96`, which merges the copies' patches | 33, 35, 36 | 109, 133, 83 | 91, 74, 65 | 76, 76, 63 | 637, 630, 643 |
 
 The host took 518 s from the second of those runs of 0.3.0, and 37 s from the third of `9d073503`. Idle, with 40,000 tunnels, they needed 0.87, 0.83 and 0.84 cores, and 1.08, 1.05 and 1.24.
 On the busy host, the cores waited 81, 426 and 99 s in the runs of 0.3.0, and 11, 456 and 339 s in those of `34107e54`, so only the first of each compare. On the quiet one, they waited at most 38 s.
 
 **So the table is not yet back at the release's figures.** By the medians of `7c5c555b`, the CPU time is 2% higher, which is within the spread, but the four failures take 16, 17, 21 and 37% longer. `9d073503` was 29% higher when idle.
+
+**`d1bcdd96` is further from them:** 29% more CPU time, and 9, 56, 40 and 41% longer. One profile each of `5526f59b` and `8aa1763f`, with 600 routers on 16 shared cores, had 255 and 317 CPU s.
+The event loops' own code took the same time. The difference was in the kernel's wake-ups and disk writes, in SQLite, and in the liveness threads, which took over a third more.
+That points at the [outage copies](outage-copies.md) and at [younger evidence](bugs/repaired_tunnel_has_down_event_after_silent_cut.md); neither was timed alone at this size. Merging the patches saved 111 s, but the site's runs were slower, which is unexplained.
+
+## Forty routers a core
+
+One run each of `0fc7b599` on 16 cores of a busy machine. Neither lost an adjacency.
+
+| Workload | Violations | 0.3.0, earlier runs |
+| --- | --- | --- |
+| 200 faults, seed 20400001, 400 protected tunnels | 100. The ten that the report lists are working tunnels that read `unconfirmed` | 62,248 and 33,161 |
+| 40,000 protected tunnels, of which 26,000 fit | 18. The listed ones are writes that timed out | 146 |
+
+A repetition of the first 104 s had 94, all on paths through one router that had been paused. Two with `2dbbb2b1` at `-O1` had none. [The probable cause](bugs/acceptor_of_slow_link_has_no_address_for_its_thread.md) is not proven.
 
 ## A machine's loss and full links
 
