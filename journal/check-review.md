@@ -148,7 +148,7 @@ It had [two causes](bugs/resumed_loop_trusts_lease_of_stopped_thread.md): a race
 
 ### Changed checks of the work on witnesses, outage copies and claims
 
-A model that wrote none of them read each hunk since `5526f59b` that alters a test or a checker. Three tests were weaker and two exemptions wider than their cause. Their authors corrected all five.
+A model that wrote none of them read each hunk since `9c0b7c71` that alters a test or a checker. Three tests were weaker and two exemptions wider than their cause. Their authors corrected all five.
 
 | Check | Verdict | Reason |
 | --- | --- | --- |
@@ -194,7 +194,7 @@ A model that wrote none of them read each hunk since `5526f59b` that alters a te
 | No router changed | The reused label was the simulator's error |
 | Mitigated, but unproven | The late router still overestimates its link, and no test has that trigger |
 
-**A separate client's rules for 0.3.0** flagged the routers of `5526f59b`. Some of them are right:
+**A separate client's rules for 0.3.0** flagged the routers of `9c0b7c71`. Some of them are right:
 
 | Rule | Verdict |
 | --- | --- |

@@ -92,15 +92,15 @@ Optimized builds on 32 cores, with the workload's churn cut short. No run broke 
 | `-tight`, the cut in the burst | p99, ms | `bandwidth_restored_ms` | Bandwidth after 2 s | Last verdict, ms |
 | --- | --- | --- | --- | --- |
 | Seed 1, `f9383c67` | 189 | 712 | 97.9% | 2,316 |
-| Seed 1, `fb3103ea` | 93; 84 | 94; 93 | 99.3; 98.6% | 2,005; 2,865 |
+| Seed 1, `2291e9d6` | 93; 84 | 94; 93 | 99.3; 98.6% | 2,005; 2,865 |
 | Seed 7207, `f9383c67` | 87 | 94 | 99.5% | 2,488 |
-| Seed 7207, `fb3103ea` | 114 | 361 | 98.0% | 1,887 |
+| Seed 7207, `2291e9d6` | 114 | 361 | 98.0% | 1,887 |
 
 **So no target is met, and these runs show no clear gain in the last verdict.** A fresh network of 152 routers on 8 cores, three runs each at `-O1`, had its last verdict after 683 to 700 ms, against 637 to 1,440.
 
 ### An open regression against 0.3.0
 
-With seed 7207, alternating on a quiet machine, `7c5c555b` took 726, 788 and 316 ms until 97% of the bandwidth was back, and 0.3.0 took 115, 106 and 82. After 2 s they had 98.0 to 98.7% and 99.0 to 100%.
+With seed 7207, alternating on a quiet machine, `3ba713f0` took 726, 788 and 316 ms until 97% of the bandwidth was back, and 0.3.0 took 115, 106 and 82. After 2 s they had 98.0 to 98.7% and 99.0 to 100%.
 The last verdicts came after 3.6 to 4.0 s and 3.0 to 3.5 s, with at most one 503 against 9 to 15. In another pair, `f9383c67` took 124 ms and the new commit 125.
 
 The figure has a threshold. About 3% of the bandwidth, in a few large tunnels, is still searching when the repair window ends, and the held requests then take the room. The cause of the difference is not proven.

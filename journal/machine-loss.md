@@ -20,7 +20,7 @@ The routers pause, and die 1.5 s later. Simulations have `--cores 24 --byte-cost
 
 ## Where the time goes
 
-The center, on real processes and 32 quiet cores, under `perf`. Before is `f9383c67` with profile-guided optimization, and after is `b66e3ce7` without it. Neither run had a violation. They did not alternate.
+The center, on real processes and 32 quiet cores, under `perf`. Before is `f9383c67` with profile-guided optimization, and after is `9f1f9339` without it. Neither run had a violation. They did not alternate.
 
 | After the loss, s | Before: computing; kernel; idle, % | The routers' work | After | The routers' work |
 | --- | --- | --- | --- | --- |
@@ -99,7 +99,7 @@ In the center it gains nothing, since the repairs leave each head-end about thre
 
 ## Result
 
-`sim run`, at about `b66e3ce7`, with planning. No run had a violation.
+`sim run`, at about `9f1f9339`, with planning. No run had a violation.
 
 | Loss | Bandwidth at 1,000 ms; at 2 s, % | 97%, ms | CPU s |
 | --- | --- | --- | --- |
@@ -113,7 +113,7 @@ In the center it gains nothing, since the repairs leave each head-end about thre
 
 A fresh network of 300 routers lost 75 on 16 real cores. Two runs reached 97% for good at 1,606 and 1,369 ms, with 36 and 32 CPU s. The second included the return, and had no violation.
 
-On real processes, `fb3103ea` and `f9383c67` then alternated, both with profile-guided optimization, beside other jobs. A network of 200 routers lost 50, and each group of 50 was pinned to two cores of its own.
+On real processes, `2291e9d6` and `f9383c67` then alternated, both with profile-guided optimization, beside other jobs. A network of 200 routers lost 50, and each group of 50 was pinned to two cores of its own.
 That loss leaves room for nearly every tunnel. No run had a violation.
 
 | Two runs each | 97%, ms | Bandwidth after 2 s, % | The survivors' CPU s |
@@ -121,7 +121,7 @@ That loss leaves room for nearly every tunnel. No run had a violation.
 | Before | Never; 1,709 | 95.1; 97.9 | 20.2; 19.8 |
 | After | 884; 920 | 102.3; 101.2 | 10.2; 10.7 |
 
-With 37 routers a core, `pomona-600` lost 80 routers on 16 cores and got them back. That run of `fb3103ea` restored 95.5% in 2 s, used 94 CPU s, and had no violation and no needless refusal.
+With 37 routers a core, `pomona-600` lost 80 routers on 16 cores and got them back. That run of `2291e9d6` restored 95.5% in 2 s, used 94 CPU s, and had no violation and no needless refusal.
 
 ## What stands in the way
 

@@ -40,10 +40,10 @@ No run lost an adjacency. Rows of one set ran on the same machines, and those of
 | 2 | `f82db70e` and [tree flooding](mass-changes.md), under `perf` | Edge | 1,237 (1,291) | 100 | 66 | 2 | 0 |
 | 2 | The same without `perf` | Middle | | 96; 95 | 126; 122 | 1; 1 | 0; 0 |
 | 3 | 0.3.0 | Edge | 1,415; 1,379; 1,270 (1,425; 1,403; 1,324) | 99.2; 99.6; 97.7 | 60; 64; 55 | 6; 47; 4 | 0; 0; 0 |
-| 3 | **`fb3103ea`** | Edge | **983; 1,015; 1,022** (999; 1,054; 1,079) | 100; 100; 100 | **43; 41; 42** | 6; 5; 3 | 0; 0; [2](bugs/driver_reuses_connection_to_returned_host.md) |
+| 3 | **`2291e9d6`** | Edge | **983; 1,015; 1,022** (999; 1,054; 1,079) | 100; 100; 100 | **43; 41; 42** | 6; 5; 3 | 0; 0; [2](bugs/driver_reuses_connection_to_returned_host.md) |
 | 3 | 0.3.0 | Middle | | 87; 91; 89 | 125; 126; 118 | 5; 11; 4 | 0; 0; 0 |
-| 3 | **`fb3103ea`** | Middle | | **89; 91; 88** | **100; 106; 89** | 7; 28; 7 | 0; 0; 0 |
-| 3 | `7c5c555b`, under `perf` | Middle | | 84 | 95 | 2 | 0 |
+| 3 | **`2291e9d6`** | Middle | | **89; 91; 88** | **100; 106; 89** | 7; 28; 7 | 0; 0; 0 |
+| 3 | `3ba713f0`, under `perf` | Middle | | 84 | 95 | 2 | 0 |
 
 **The middle machine had 95 to 96% in set 2, and lost that again.** The later runs have 62 to 302 victims of preemption, like 0.3.0's, and those of sets 1 and 2 had none. In two of them the victims that were still down had 5 and 10% of the planner's bandwidth, which is the difference. The commits between were not bisected.
 
@@ -66,7 +66,7 @@ The lost machine has the most tunnels: 38,000, of which the planner restores 13,
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 1 | `f9383c67` | 3; 49 | 3; 45 | 65 | 11% | 35 | 17.5 | 70; 1,320 |
 | 2 | `f82db70e` and tree flooding | 6; 57 | 4; 60 | 77 | 17% | 32 | 14.5 | About 10,700; 850 |
-| 3 | `7c5c555b` | 5; 36 | 2; 42 | 49 | 20% | 26 | 18.9 | 0; 69 |
+| 3 | `3ba713f0` | 5; 36 | 2; 42 | 49 | 20% | 26 | 18.9 | 0; 69 |
 
 - **Runs 1 and 2** had `down` events after P3's deadline and answers after 7 s, on the machines beside the hole, and [missed P4](bugs/postponed_reoptimization_outlasts_convergence.md).
 - **Their violations in the load** were working tunnels that read `unconfirmed`. In run 2 they came with 27 alarms `link_too_slow`, each for a link between another machine and one with 46 to 66% of steal time. Run 3 had no such machine, so it does not show that this is fixed.
@@ -127,12 +127,12 @@ The workload's last event is about 26 s after time 0. *Idle* is the time from th
 | 4 | Also [raised writers](bugs/starved_writers_report_failed_disks.md) | 4,057 | 0 | 3 | Over 80 |
 | 4 | Also [one scheduler group](bugs/restarted_lab_router_loses_adjacency.md): about `96026b8b` | 2,400 | 2 | 0 | 60 |
 | 4 | About `b10ccb5f` | 1,474 | 0 | 0 | 70 |
-| 4 | Also [no postponed reoptimization](bugs/postponed_reoptimization_outlasts_convergence.md): `2aa37fb3` | 2,098 | 0 | 0 | 50 |
-| 4 | `8a470e75`, and the attempt below | 3,333 | 0 | 0 | 65 |
-| 4 | **`7c5c555b`, optimized** | 194 | 0 | 0 | 32 |
+| 4 | Also [no postponed reoptimization](bugs/postponed_reoptimization_outlasts_convergence.md): `0f369b45` | 2,098 | 0 | 0 | 50 |
+| 4 | `e06a8129`, and the attempt below | 3,333 | 0 | 0 | 65 |
+| 4 | **`3ba713f0`, optimized** | 194 | 0 | 0 | 32 |
 | 8 | `00cb518c` | 412 | 1 | 0 | Not measured |
-| 8 | About `94f2cd17`, optimized; `2aa37fb3` | 0; 0 | 0 | 0 | 10; 10 |
-| 16 | About `94f2cd17`; `2aa37fb3`; `7c5c555b`, optimized | 0; 0; 0 | 0 | 0 | About 10 |
+| 8 | About `94f2cd17`, optimized; `0f369b45` | 0; 0 | 0 | 0 | 10; 10 |
+| 16 | About `94f2cd17`; `0f369b45`; `3ba713f0`, optimized | 0; 0; 0 | 0 | 0 | About 10 |
 
 **4 cores [still break promises](bugs/overload_collapses_network.md).** The databases agree late. Before the last row's run, `down` events were late too, and answers took over 7 s. The driver gets 2 to 4% of the CPU time, and applies the pauses too late for some checks, so all these runs are invalid too. The last one lists only that and P4.
 An audit of a network that still moves tunnels also lists leaks and missing reservations. The runs that had settled by then listed none.

@@ -8,4 +8,4 @@ Status: fixed
   A notice, like a ledger reply, still cannot show a release that the owner learns of after sending it.
 - **Cost:** In seed 21133047 the tunnel now takes a free path of nine hops, and is down for 322 ms instead of 115 ms. Six simulated cuts of conduits and sites on `pomona-600-tight` have the same restoration times as before.
 - **Test:** `Preemption.VictimUsesTheBandwidthThatAConcurrentPreemptionFrees`.
-- **A second form:** In seed 70029484 at `5526f59b`, the notice listed a link that another victim of the same Path filled. That one was claimed on another link, and left 2 ms before the notice arrived. The owner now omits such links too. `Preemption.VictimUsesTheBandwidthThatAnotherVictimFrees` covers it.
+- **A second form:** In seed 70029484 at `9c0b7c71`, the notice listed a link that another victim of the same Path filled. That one was claimed on another link, and left 2 ms before the notice arrived. The owner now omits such links too. `Preemption.VictimUsesTheBandwidthThatAnotherVictimFrees` covers it.
